@@ -8,8 +8,6 @@ from msgspec.structs import replace
 from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings
 from sparsefed.compression.codec import add_payload, encode_sparse
-from sparsefed.coordinator.devices.keys import get_device_key
-from sparsefed.coordinator.devices.records import decode_record, encode_record
 from sparsefed.coordinator.fleet.keys import CLOCK_KEY
 from sparsefed.coordinator.fleet.records import Clock, Window
 from sparsefed.coordinator.gateway.admission import Admission, Sender
@@ -99,13 +97,13 @@ class CoordinatorHarness:
         return await read_view(self.context)
 
     async def read_record(self, device):
-        [entry] = await self.context.metadata.read([get_device_key(device.number)])
-        return decode_record(entry.value)
+        [stored] = await self.context.devices.read_devices([device.number])
+        return stored.record
 
     async def change_record(self, device, **changes):
-        record = change_fields(await self.read_record(device), **changes)
-        puts = {get_device_key(device.number): encode_record(record)}
-        await self.context.metadata.transact({}, puts)
+        [stored] = await self.context.devices.read_devices([device.number])
+        changed = stored._replace(record=change_fields(stored.record, **changes))
+        assert await self.context.devices.write_records([changed])
 
     async def set_time(self, time):
         clock = Clock(int(time // SECONDS_PER_DAY), window=Window(0, time, time + 1))

@@ -293,7 +293,8 @@ class Registrar:
             raise InputError(
                 f"the request is too large; send {FACTORY_BATCH_SIZE} devices at a time"
             )
-        if transaction.puts and not await transaction.commit(metadata):
+        devices, store = batch.list_writes(), context.replace_metadata(metadata).devices
+        if (devices or transaction.puts) and not await store.write_records(devices, transaction):
             # Gateways keep writing device records, so many of them may never be unchanged at once.
             size = len(rows) // 2 if len(batch.changed_devices) > 1 else 0
             remaining = [rows[:size], rows[size:]] if size else [rows]
@@ -353,6 +354,10 @@ class _EnrollmentBatch:
         """Known devices that get their first factory key."""
         self.secrets: dict[str, IssuedSecret] = {}
 
+    def list_writes(self) -> list[StoredDevice]:
+        new_devices = [StoredDevice(*item, revision=0) for item in self._new_records.items()]
+        return [*self.changed_devices, *new_devices]
+
     def create_transaction(self, context: CoordinatorContext) -> Transaction:
         """Raise InputError if the settings or a site's budget do not fit the larger fleet."""
         view, transaction = self._view, compare_control(context, self._view)
@@ -362,11 +367,7 @@ class _EnrollmentBatch:
             check_sites_after_change(view.sites, context.manifest, view.control, control)
             transaction = set_plan(context, view, control)
         if self._new_records or self._keyed_records:
-            counts = DeviceCounts(self.device_counts)
-            context.devices.enroll_devices(
-                transaction, self._new_records, self._keyed_records, counts
-            )
-        context.devices.set_records(transaction, self.changed_devices)
+            context.devices.set_counts(transaction, DeviceCounts(self.device_counts))
         transaction.puts |= create_revocation_puts(self.replaced_records | self.skipped_records)
         transaction.puts |= create_list_puts(self._successions)
         return transaction

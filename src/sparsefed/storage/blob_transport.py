@@ -39,6 +39,7 @@ class FrameType(IntEnum):
     FAILURE = 5
     SUM = 6
     HEALTH = 7
+    OUTCOMES = 8
 
 
 class Frame(NamedTuple):

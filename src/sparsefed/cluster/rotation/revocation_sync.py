@@ -14,6 +14,7 @@ from sparsefed.coordinator.devices.revocations import (
     read_pages,
 )
 from sparsefed.coordinator.devices.store import DeviceStore
+from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.errors import InputError
 from sparsefed.operations.registry import DEVICE_PAGE_SIZE
 from sparsefed.storage.metadata import Entry, MetadataStore
@@ -37,8 +38,9 @@ async def store_saved_revocations(config: ClusterConfig, metadata: MetadataStore
                 _logger.error("revocations_not_loaded", error=str(error))
 
 
-async def maintain_revocation_files(config: ClusterConfig, metadata: MetadataStore) -> None:
+async def maintain_revocation_files(config: ClusterConfig, context: CoordinatorContext) -> None:
     """Save each revocation, also one that the node has missed."""
+    metadata = context.metadata
     saved_entry: Entry | None = None
 
     async def save_revocations() -> None:
@@ -52,13 +54,13 @@ async def maintain_revocation_files(config: ClusterConfig, metadata: MetadataSto
                 remedy = f"let the node read and write {config.directory}"
                 _logger.error("configuration_not_saved", error=str(error), remedy=remedy)
         if scan_entry is None:
-            await _record_revoked_devices(metadata)
+            await _record_revoked_devices(metadata, context.devices)
 
     await repeat_on_change(metadata, [LAST_PAGE_KEY], save_revocations)
 
 
-async def _record_revoked_devices(metadata: MetadataStore) -> None:
-    store, first_number = DeviceStore(metadata), 0
+async def _record_revoked_devices(metadata: MetadataStore, store: DeviceStore) -> None:
+    first_number = 0
     while devices := await store.read_range(range(first_number, first_number + DEVICE_PAGE_SIZE)):
         if records := {
             item.number: item.record for item in devices if item.record.enrollment.revoked

@@ -21,6 +21,7 @@ from sparsefed.cluster.node.current_model import (
 from sparsefed.cluster.node.encrypted_credentials import EncryptedCredentials
 from sparsefed.cluster.node.life_cycle import INITIALIZED_PHASES, RECOVERED_PHASES, Event, Phase
 from sparsefed.cluster.node.merge_peers import RingMergePeers
+from sparsefed.cluster.node.outcome_witness import ask_witness
 from sparsefed.cluster.node.runtime import FatalNodeError, Node
 from sparsefed.cluster.node.status import NodeClockReader, list_nodes
 from sparsefed.cluster.node.stores import ReplicatedStores, Stores, open_stores, read_membership
@@ -119,7 +120,7 @@ async def run_controller(node: Node) -> None:
             await node.life_cycle.wait_for_phase(*RECOVERED_PHASES)
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(maintain_configuration(node, context.metadata))
-                tasks.create_task(maintain_revocation_files(node.cluster_config, context.metadata))
+                tasks.create_task(maintain_revocation_files(node.cluster_config, context))
                 tasks.create_task(maintain_site_budget_file(node.cluster_config, context))
                 tasks.create_task(watch_model(node, context))
                 tasks.create_task(certificates.watch_rotation())
@@ -192,6 +193,7 @@ def _encrypt_credentials(node: Node, metadata: MetadataStore) -> EncryptedCreden
 
 def _create_context(node: Node, stores: Stores) -> CoordinatorContext:
     manifest, model_version = load_current_model(node)
+    replicated = stores if isinstance(stores, ReplicatedStores) else None
     return CoordinatorContext(
         node_name=node.name,
         manifest=manifest,
@@ -201,7 +203,8 @@ def _create_context(node: Node, stores: Stores) -> CoordinatorContext:
         cache_directory=node.cache_directory,
         is_node_slow=lambda: node.is_slow() or bool(node.state.is_blob_quorum_missing),
         is_quorum_slow=node.is_quorum_slow,
-        merge_peers=RingMergePeers(node, stores) if isinstance(stores, ReplicatedStores) else None,
+        merge_peers=RingMergePeers(node, replicated) if replicated else None,
+        witness=partial(ask_witness, node, replicated) if replicated else None,
     )
 
 

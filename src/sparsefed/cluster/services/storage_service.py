@@ -13,6 +13,7 @@ from sparsefed.cluster.etcd.witness import serve_witness_record
 from sparsefed.cluster.health.monitor import HealthMonitor
 from sparsefed.cluster.health.writable_disk import watch_disk
 from sparsefed.cluster.node.current_model import load_current_model
+from sparsefed.cluster.node.outcome_witness import answer_witness_request
 from sparsefed.cluster.node.registration import watch_membership
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.node.single_copy import scrub_database
@@ -21,8 +22,10 @@ from sparsefed.cluster.node.stores import ReplicatedStores, open_stores
 from sparsefed.cluster.rotation.outdated_certificates import report_outdated_certificates
 from sparsefed.cluster.services.blob_maintenance import maintain_blobs, maintain_local_blobs
 from sparsefed.cluster.services.etcd_voters import compare_members_periodically
+from sparsefed.coordinator.devices.log import RecordLog
 from sparsefed.coordinator.leader.merge import compile_merge
 from sparsefed.coordinator.leader.partial_sum_service import PartialSumService
+from sparsefed.coordinator.state.context import get_table_directory
 from sparsefed.storage.blob_transport import Frame, FrameType, serve_requests
 from sparsefed.storage.blobs import BlobData
 from sparsefed.storage.metadata import MetadataStore
@@ -49,12 +52,15 @@ async def _run_replica(node: Node, stores: ReplicatedStores) -> None:
     (manifest, model_version), placement = load_current_model(node), stores.get_placement()
     partial_sums = PartialSumService(manifest, stores.blobs, model_version)
     health = HealthMonitor(node, stores)
+    log = RecordLog(stores.metadata, stores.blobs, get_table_directory(node.cache_directory))
     if len(placement.list_holders(node.name)) < len(placement.nodes):
         asyncio.get_running_loop().run_in_executor(None, compile_merge, manifest)
 
     async def handle_request(request: Frame) -> BlobData:
         if request.type == FrameType.SUM:
             return await partial_sums.handle_request(request.body)
+        if request.type == FrameType.OUTCOMES:
+            return await answer_witness_request(log, request.body)
         if request.type == FrameType.HEALTH:
             return health.handle_request(request.body)
         if request.type == FrameType.STATUS:

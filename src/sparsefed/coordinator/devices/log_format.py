@@ -2,8 +2,6 @@
 
 from typing import NamedTuple
 
-import msgspec
-
 from sparsefed.coordinator.state.records import Record, decode_value, encode_value
 from sparsefed.storage.blobs import BlobPointer
 
@@ -53,12 +51,17 @@ class TableCheckpoint(Record, frozen=True):
 
     number: int
     position: Position
-    first_page: int
-    """The pages before it are trimmed."""
+    previous_position: Position
+    """That of the previous checkpoint. The log is trimmed up to it."""
     chunks: list[BlobPointer]
     """Encoded `Rows`, in the order of their numbers."""
-    lost_numbers: dict[int, list[int]] = msgspec.field(default_factory=dict)
-    """By batch ID, the outcome of each batch up to `position` that still has a segment."""
+    outcomes: BlobPointer | None = None
+    """The `Outcomes` of the batches up to `position` that still have a segment."""
+
+
+class Outcomes(Record, frozen=True):
+    lost_numbers: dict[int, list[int]]
+    """By batch ID, the devices whose write had no effect."""
 
 
 def encode_rows(rows: Rows) -> bytes:

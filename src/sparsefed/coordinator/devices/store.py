@@ -6,88 +6,90 @@ effect together or not at all, with the rest of their `Transaction`. A revision 
 callers, and no method shows how or where a record is stored.
 """
 
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import NamedTuple
 
 from sparsefed.coordinator.devices import keys
-from sparsefed.coordinator.devices.lookup import DeviceLookup
+from sparsefed.coordinator.devices.log import RecordLog
+from sparsefed.coordinator.devices.log_format import Rows
 from sparsefed.coordinator.devices.records import (
     DeviceCounts,
     DeviceRecord,
     decode_record,
     encode_record,
 )
+from sparsefed.coordinator.devices.table import RecordTable
 from sparsefed.coordinator.state.records import encode_value
-from sparsefed.coordinator.state.transactions import RecordQuery, Transaction, query_record
+from sparsefed.coordinator.state.transactions import Transaction, query_record
 from sparsefed.errors import InputError
 from sparsefed.protocol.factory_proof import compute_key_selector
 from sparsefed.protocol.messages import DEFAULT_MODEL_ID
-from sparsefed.storage.metadata import MAXIMUM_OPERATION_COUNT, Entry, MetadataStore
+from sparsefed.storage.metadata import MetadataStore
 
 
 class StoredDevice(NamedTuple):
     number: int
     record: DeviceRecord
     revision: int
-    """In a write: that of the record which `record` replaces."""
+    """In a write: that of the record which `record` replaces, or 0 for a new device."""
+
+
+def create_rows(devices: Sequence[StoredDevice]) -> Rows:
+    return Rows(
+        [device.number for device in devices],
+        [device.revision for device in devices],
+        [encode_record(device.record) for device in devices],
+    )
 
 
 class DeviceStore:
-    """Its records have the progress of `model_id` selected."""
+    """Its records have the progress of `model_id` selected. It commits through `metadata`."""
 
     counts = query_record(keys.DEVICE_COUNTS_KEY, DeviceCounts)
 
     def __init__(
-        self,
-        metadata: MetadataStore,
-        model_id: int = DEFAULT_MODEL_ID,
-        lookup: DeviceLookup | None = None,
+        self, metadata: MetadataStore, log: RecordLog, model_id: int = DEFAULT_MODEL_ID
     ) -> None:
         self._metadata = metadata
+        self._log = log
         self._model_id = model_id
-        self._lookup = lookup or DeviceLookup(metadata)
 
-    def replace_metadata(self, metadata: MetadataStore) -> "DeviceStore":
-        """Return a store that uses `metadata`, a wrapper of the same one, and the same index."""
-        return DeviceStore(metadata, self._model_id, self._lookup)
-
-    def query_device(self, number: int) -> RecordQuery[StoredDevice | None]:
-        return RecordQuery(keys.get_device_key(number), self._decode_optional_device)
+    async def read_optional(
+        self, numbers: Sequence[int], last_batch_id: int = 0
+    ) -> list[StoredDevice | None]:
+        """`last_batch_id` is as in `RecordLog.read`."""
+        rows = await self._log.read(lambda table: table.read_rows(numbers), last_batch_id)
+        return [
+            row and StoredDevice(number, decode_record(row[1], self._model_id), row[0])
+            for number, row in zip(numbers, rows, strict=True)
+        ]
 
     async def read_range(self, numbers: range) -> list[StoredDevice]:
         """Return the existing devices with these consecutive `numbers`."""
-        return list(map(self._decode_device, await self._read_entries(numbers)))
+        return list(filter(None, await self.read_optional(numbers)))
 
     async def scan_range(self, numbers: range) -> list[DeviceRecord]:
-        """Like `read_range`, but faster, for a reader that needs only the records."""
-        entries = await self._read_entries(numbers)
-        return [decode_record(entry.value, self._model_id) for entry in entries]
+        return [device.record for device in await self.read_range(numbers)]
 
     async def export_range(self, numbers: range) -> dict[str, bytes]:
         """Like `read_range`, as the entries of a backup."""
-        return {entry.key: entry.value for entry in await self._read_entries(numbers)}
+        rows = await self._log.read(lambda table: table.read_rows(numbers))
+        pairs = zip(numbers, rows, strict=True)
+        return {keys.get_device_key(number): row[1] for number, row in pairs if row}
 
     async def read_devices(self, numbers: Sequence[int]) -> list[StoredDevice]:
         """Return the devices with `numbers`. Raise InputError if one does not exist."""
-        if not numbers:
-            return []
-        span = range(min(numbers), max(numbers) + 1)
-        # In etcd, a key costs a third as much in a range as in a read of its own.
-        is_dense = span.start >= 0 and span.stop - span.start <= 2 * len(numbers)
-        found = await (self.read_range(span) if is_dense else self._read_existing(numbers))
-        devices = {device.number: device for device in found}
-        try:
-            return [devices[number] for number in numbers]
-        except KeyError as error:
-            raise InputError(f"no device has the number {error}") from None
+        devices = await self.read_optional(numbers) if numbers else []
+        if None in devices:
+            raise InputError(f"no device has the number {numbers[devices.index(None)]}")
+        return list(filter(None, devices))
 
     async def find_by_ids(self, device_ids: Collection[str]) -> dict[str, StoredDevice]:
         """Return those that are enrolled. A replacement has the same ID and a higher number."""
         expected_ids = set(device_ids)
-        devices = await self._read_existing(await self._lookup.find_by_ids(device_ids))
         return {
             item.record.enrollment.device_id: item
-            for item in devices
+            for item in await self._read_candidates(lambda table: table.find_by_ids(expected_ids))
             if item.record.enrollment.device_id in expected_ids
         }
 
@@ -97,66 +99,44 @@ class DeviceStore:
 
     async def find_selector_holders(self, selectors: Collection[bytes]) -> list[StoredDevice]:
         """Like `find_key_holders`, for the results of `compute_key_selector`."""
-        devices = await self._read_existing(await self._lookup.find_by_selectors(selectors))
         return [
             device
-            for device in devices
+            for device in await self._read_candidates(lambda t: t.find_by_selectors(selectors))
             if (digest := device.record.enrollment.factory_key_digest)
             and compute_key_selector(digest) in selectors
         ]
 
     async def find_id_holders(self, device_id: str) -> list[StoredDevice]:
         """Return every device that has had `device_id`, ordered by number."""
-        devices = await self._read_existing(await self._lookup.find_by_ids([device_id]))
+        devices = await self._read_candidates(lambda table: table.find_by_ids([device_id]))
         return [device for device in devices if device.record.enrollment.device_id == device_id]
-
-    def set_records(self, transaction: Transaction, devices: Iterable[StoredDevice]) -> None:
-        for number, record, revision in devices:
-            key = keys.get_device_key(number)
-            transaction.comparisons[key], transaction.puts[key] = revision, encode_record(record)
 
     async def write_records(
         self, devices: Iterable[StoredDevice], transaction: Transaction | None = None
     ) -> bool:
-        """Commit `devices` with `transaction`. Return False if a record has changed meanwhile."""
-        self.set_records(transaction := transaction or Transaction(), devices)
-        return await transaction.commit(self._metadata)
+        """Commit `devices` with `transaction`. Return False if a record has changed meanwhile.
 
-    def enroll_devices(
-        self,
-        transaction: Transaction,
-        new_records: Mapping[int, DeviceRecord],
-        keyed_records: Mapping[int, DeviceRecord],
-        counts: DeviceCounts,
-    ) -> None:
-        """Add `new_records`, and make them and the new factory keys of `keyed_records` findable.
-
-        Both are by number. `transaction` must compare the counts from before the caller's search
-        for the IDs and keys, which proves that they are still unused.
+        With new devices, `transaction` must compare and set the counts from before the caller's
+        search for their IDs and keys, which proves that those and the numbers are still unused.
         """
-        for number, record in new_records.items():
-            transaction.puts[keys.get_device_key(number)] = encode_record(record)
-        self._lookup.add_page(transaction, {**keyed_records, **new_records})
-        self.set_counts(transaction, counts)
+        transaction, by_number = transaction or Transaction(), {d.number: d for d in devices}
+        if not by_number:
+            return await transaction.commit(self._metadata)
+        rows = create_rows([by_number[number] for number in sorted(by_number)])
+        return await self._log.write_atomically(rows, transaction, self._metadata)
 
     def set_counts(self, transaction: Transaction, counts: DeviceCounts) -> None:
         transaction.puts[keys.DEVICE_COUNTS_KEY] = encode_value(counts)
 
-    async def _read_entries(self, numbers: range) -> list[Entry]:
-        # A limit would not do: etcd visits every key up to the range's end to count them.
-        start_key, end_key = map(keys.get_device_key, (numbers.start, numbers.stop))
-        return await self._metadata.read_range(start_key, end_key)
+    async def _read_candidates(
+        self, find_numbers: Callable[[RecordTable], list[int]]
+    ) -> list[StoredDevice]:
+        def read_found(table: RecordTable) -> list[StoredDevice]:
+            numbers = find_numbers(table)
+            return [
+                StoredDevice(number, decode_record(row[1], self._model_id), row[0])
+                for number, row in zip(numbers, table.read_rows(numbers), strict=True)
+                if row
+            ]
 
-    async def _read_existing(self, numbers: Sequence[int]) -> list[StoredDevice]:
-        device_keys, devices = list(map(keys.get_device_key, numbers)), list[StoredDevice]()
-        for start in range(0, len(numbers), MAXIMUM_OPERATION_COUNT):
-            batch = await self._metadata.read(device_keys[start : start + MAXIMUM_OPERATION_COUNT])
-            devices += map(self._decode_device, filter(None, batch))
-        return devices
-
-    def _decode_device(self, entry: Entry) -> StoredDevice:
-        number = int(entry.key.removeprefix(keys.DEVICE_PREFIX))
-        return StoredDevice(number, decode_record(entry.value, self._model_id), entry.revision)
-
-    def _decode_optional_device(self, entry: Entry | None) -> StoredDevice | None:
-        return self._decode_device(entry) if entry else None
+        return await self._log.read(read_found)

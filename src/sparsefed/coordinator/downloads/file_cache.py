@@ -2,12 +2,12 @@
 
 import asyncio
 import contextlib
-import fcntl
-import io
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 import xxhash
+
+from sparsefed.storage.file_locks import acquire_lock
 
 _MAXIMUM_BYTES = 512 << 20
 _MAXIMUM_FILE_COUNT = 512
@@ -36,7 +36,9 @@ class FileCache:
             return await compute()
         with file:
             try:
-                await asyncio.wait_for(_acquire_lock(file), _LOCK_TIMEOUT_SECONDS)
+                await asyncio.wait_for(
+                    acquire_lock(file, _LOCK_POLL_SECONDS), _LOCK_TIMEOUT_SECONDS
+                )
                 file.seek(0)
                 checksum, content = file.read(_CHECKSUM_BYTES), file.readall()
             except OSError:  # Includes TimeoutError.
@@ -69,14 +71,3 @@ class FileCache:
 
 def _compute_checksum(name: str, content: bytes) -> bytes:
     return xxhash.xxh3_128_digest(content, xxhash.xxh3_64_intdigest(name.encode()))
-
-
-async def _acquire_lock(file: io.FileIO) -> None:
-    # Blocking in a thread could fill the pool that the lock's holder needs for its computation.
-    while True:
-        try:
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            await asyncio.sleep(_LOCK_POLL_SECONDS)
-        else:
-            return

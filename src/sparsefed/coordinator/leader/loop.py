@@ -8,6 +8,7 @@ from time import monotonic
 import structlog
 
 from sparsefed.coordinator.clock.driver import ClockDriver
+from sparsefed.coordinator.devices.log_checkpoints import maintain_checkpoints
 from sparsefed.coordinator.devices.totals.scanner import FleetScanner
 from sparsefed.coordinator.leader.fleet_values import update_fleet_values
 from sparsefed.coordinator.leader.lease import LeaderLease
@@ -73,6 +74,7 @@ class Leader:
             tasks = [
                 group.create_task(self._repeat_step(lambda: self._drive_round(publisher, watch))),
                 group.create_task(self._repeat_step(self._clock.synchronize_clock)),
+                group.create_task(maintain_checkpoints(self._context)),
             ]
             await self._lease.renew_until_lost(lambda: monotonic() > self._last_handover_time)
             for task in tasks:

@@ -61,7 +61,9 @@ class Publisher:
         model = await self._load_model(head.version)
         if model.version != head.version:
             return
-        segments = await self.read_segments(head.version)
+        self.segments = {}  # A damaged table may have selected those.
+        segments = await self._context.model.read_segments(head.version, needs_witness=True)
+        self.segments = segments
         update_count = count_updates(segments)
         if _lacks_quorum(head, update_count, view.control):
             await write_head(self._context, view, head_transitions.cancel_rollback(head))

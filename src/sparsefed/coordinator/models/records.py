@@ -115,7 +115,7 @@ class Head(Record, frozen=True):
 
 
 class StagedUpdate(Record, frozen=True):
-    """An acknowledged update and the position of its payload in a segment."""
+    """An update and the position of its payload in a segment."""
 
     device_number: int
     sequence: int
@@ -132,6 +132,9 @@ class Segment(Record, frozen=True):
 
     blob: BlobPointer
     updates: list[StagedUpdate]
+    batch_id: int = 0
+    """Unless it is 0, an update counts only if its write in this batch of the record log has taken
+    effect. `segments.select_accepted` removes the others."""
 
 
 class ShellPayloads(Record, frozen=True):

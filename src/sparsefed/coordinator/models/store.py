@@ -10,6 +10,7 @@ method that takes a `Transaction` adds its writes to it, and the caller commits 
 
 from collections.abc import Sequence
 
+from sparsefed.coordinator.devices.log import RecordLog
 from sparsefed.coordinator.models import keys
 from sparsefed.coordinator.models.records import (
     Checkpoint,
@@ -24,7 +25,7 @@ from sparsefed.coordinator.models.records import (
     StoredQuality,
     VersionRecord,
 )
-from sparsefed.coordinator.models.segments import Segments
+from sparsefed.coordinator.models.segments import Segments, select_accepted
 from sparsefed.coordinator.state.records import decode_value, encode_value
 from sparsefed.coordinator.state.transactions import (
     RecordQuery,
@@ -44,7 +45,14 @@ _QUALITY_TRANSACTION_BYTES = 1 << 20
 
 
 class ModelStore:
-    def __init__(self, metadata: MetadataStore, model_id: int = DEFAULT_MODEL_ID) -> None:
+    def __init__(
+        self,
+        metadata: MetadataStore,
+        model_id: int = DEFAULT_MODEL_ID,
+        log: RecordLog | None = None,
+    ) -> None:
+        """Only the reading of segments needs `log`."""
+        self._log = log
         self.metadata = metadata
         self.model_id = model_id
         self.key_prefix = prefix = keys.get_model_prefix(model_id)
@@ -95,18 +103,37 @@ class ModelStore:
         transaction.puts[self.observations.key] = encode_value(observations)
 
     def add_segment(self, transaction: Transaction, base_version: int, segment: Segment) -> None:
-        """`transaction` must compare the open head of `base_version`, and the blob's replicas."""
-        # A device has one acknowledged update per version, so its number makes the key unique.
-        key = f"{self._get_segment_prefix(base_version)}{segment.updates[0].device_number}"
-        transaction.comparisons[key], transaction.puts[key] = 0, encode_value(segment)
+        """`transaction` must compare the open head of `base_version`, and append the batch."""
+        key = f"{self._get_segment_prefix(base_version)}{segment.batch_id:x}"
+        transaction.compare_replicas(segment.blob)
+        transaction.puts[key] = encode_value(segment)
 
-    async def read_segments(self, base_version: int, decoded: Segments | None = None) -> Segments:
-        """Return the segments, reusing those in `decoded`. Only a sealed version's are complete."""
-        decoded = decoded or {}
-        return {
-            entry.key: decoded.get(entry.key) or decode_value(Segment, entry.value)
-            async for entry in scan_prefix(self.metadata, self._get_segment_prefix(base_version))
-        }
+    async def read_segments(
+        self, base_version: int, decoded: Segments | None = None, needs_witness: bool = False
+    ) -> Segments:
+        """Return the acknowledged updates, reusing the segments in `decoded`, an earlier result.
+
+        Only a sealed version's are complete. With `needs_witness`, a second node confirms the rest.
+        """
+        if self._log is None:
+            raise ValueError("this ModelStore has no record log")
+        known, stored, decoded = Segments(), Segments(), decoded or {}
+        async for entry in scan_prefix(self.metadata, self._get_segment_prefix(base_version)):
+            if entry.key in decoded:
+                known[entry.key] = decoded[entry.key]
+            else:
+                stored[entry.key] = decode_value(Segment, entry.value)
+        return known | await select_accepted(self._log, stored, needs_witness)
+
+    async def list_batch_ids(self, last_revision: int) -> list[int]:
+        """Return the batches up to `last_revision` whose outcome a reader of segments needs."""
+        entries = scan_prefix(self.metadata, self.segment_prefix)
+        return [
+            batch_id
+            async for entry in entries
+            if entry.revision <= last_revision
+            and (batch_id := decode_value(Segment, entry.value).batch_id)
+        ]
 
     def add_version(
         self,

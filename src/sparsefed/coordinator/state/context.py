@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 from functools import cached_property
 from pathlib import Path
 
+from sparsefed.coordinator.devices.log import RecordLog, Witness
 from sparsefed.coordinator.devices.store import DeviceStore
 from sparsefed.coordinator.fleet.store import FleetStore
 from sparsefed.coordinator.models.store import ModelStore
@@ -32,6 +33,12 @@ class CoordinatorContext:
     """Whether each write waits for a slow disk."""
     model_id: int = DEFAULT_MODEL_ID
     """Of the model that `manifest` and the stores belong to."""
+    witness: Witness | None = None
+
+    @cached_property
+    def log(self) -> RecordLog:
+        table_directory = get_table_directory(self.cache_directory)
+        return RecordLog(self.metadata, self.blobs, table_directory, self.witness)
 
     @cached_property
     def fleet(self) -> FleetStore:
@@ -39,11 +46,11 @@ class CoordinatorContext:
 
     @cached_property
     def devices(self) -> DeviceStore:
-        return DeviceStore(self.metadata, self.model_id)
+        return DeviceStore(self.metadata, self.log, self.model_id)
 
     @cached_property
     def model(self) -> ModelStore:
-        return ModelStore(self.metadata, self.model_id)
+        return ModelStore(self.metadata, self.model_id, self.log)
 
     async def write_blob(self, kind: str, version: int, data: BlobData) -> BlobPointer:
         """Write a blob of this model, which no other model's garbage collection deletes."""
@@ -52,5 +59,10 @@ class CoordinatorContext:
     def replace_metadata(self, metadata: MetadataStore) -> "CoordinatorContext":
         """Return a copy that uses `metadata`, a wrapper of the same store, and the same caches."""
         context = replace(self, metadata=metadata)
-        vars(context)["devices"] = self.devices.replace_metadata(metadata)
+        vars(context)["log"] = self.log
         return context
+
+
+def get_table_directory(cache_directory: Path) -> Path:
+    """Return a sibling of `cache_directory`, which every start of the node empties."""
+    return cache_directory.with_name("table")

@@ -11,7 +11,13 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from sparsefed.coordinator.devices.keys import DEVICE_COUNTS_KEY, DEVICE_PREFIX, LOOKUP_PREFIX
+from sparsefed.coordinator.devices.keys import (
+    DEVICE_COUNTS_KEY,
+    DEVICE_PREFIX,
+    LOG_PREFIX,
+    LOOKUP_PREFIX,
+    TABLE_CHECKPOINT_KEY,
+)
 from sparsefed.coordinator.devices.records import (
     DeviceCounts,
     LookupPage,
@@ -119,6 +125,8 @@ SCHEMA = {
     DEVICE_PREFIX: KeySchema(StoredRecord, BackupPolicy.PAGED, None),
     LOOKUP_PREFIX: KeySchema(LookupPage, BackupPolicy.DERIVED, None),
     records.TOKENS_KEY: _exclude_key(records.NamedTokens),
+    LOG_PREFIX: _exclude_key(None),
+    TABLE_CHECKPOINT_KEY: _exclude_key(None),
     LEASE_KEY: _exclude_key(Lease),
     RESTORE_KEY: _exclude_key(Restore),
     BLOB_HOLD_PREFIX: _exclude_key(BlobHold),

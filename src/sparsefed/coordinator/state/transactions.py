@@ -63,7 +63,17 @@ class Transaction:
 
     def compare_replicas(self, blob: BlobPointer) -> None:
         """Every transaction that stores the pointer of a newly written blob needs this."""
-        self.comparisons |= blob.get_comparisons()
+        # If a node has restarted between two blobs, its earlier incarnation must fail.
+        for key, revision in blob.get_comparisons().items():
+            self.comparisons[key] = min(revision, self.comparisons.get(key, revision))
+
+    def combine(self, other: "Transaction") -> "Transaction":
+        """Return a new transaction. For a key of both, `other` decides."""
+        return Transaction(
+            self.comparisons | other.comparisons,
+            self.puts | other.puts,
+            self.delete_ranges + other.delete_ranges,
+        )
 
     async def commit(self, metadata: MetadataStore) -> bool:
         """Return False, and write nothing, if a comparison fails."""

@@ -9,6 +9,7 @@ from cachetools import LRUCache
 from msgspec.structs import replace
 
 from sparsefed.budget.sites import SiteSettings
+from sparsefed.coordinator.devices.log_pages import LAST_BATCH_QUERY
 from sparsefed.coordinator.devices.store import StoredDevice
 from sparsefed.coordinator.fleet.records import Clock, Sites
 from sparsefed.coordinator.migration.formats import is_migration_pending
@@ -134,10 +135,15 @@ async def read_view_with(
 async def read_view_and_devices(
     context: CoordinatorContext, queries: Sequence[RecordQuery[object]], numbers: Sequence[int]
 ) -> tuple[ClusterView, QueryResults, list[StoredDevice | None]]:
-    """Like `read_view_with`, with the devices `numbers` in the same snapshot."""
-    devices = list(map(context.devices.query_device, numbers))
-    view, results = await read_view_with(context, [*queries, *devices])
-    return view, results, list(map(results.get_result, devices))
+    """Like `read_view_with`, with the devices `numbers`. No record is newer than the view."""
+    view, results = await read_view_with(context, [*queries, LAST_BATCH_QUERY])
+    devices = await context.devices.read_optional(numbers, results.get_result(LAST_BATCH_QUERY))
+    last_revision = results.get_revision(LAST_BATCH_QUERY)
+    if any(device and device.revision > last_revision for device in devices):
+        # Usually a concurrent write. Only a read of the log excludes a table of another history.
+        devices = await context.devices.read_optional(numbers)
+        view, results = await read_view_with(context, queries)
+    return view, results, devices
 
 
 def _cache_sites(entry: Entry | None) -> Mapping[str, SiteSettings]:

@@ -1,0 +1,364 @@
+"""The record log: the metadata orders batches of record writes, and each node applies them.
+
+A write names the revision that it expects, and takes effect only if the record has it when the
+batch is applied. That outcome follows from the order alone, so every node computes the same one,
+and a writer learns it from its own table. The table is a cache of a checkpoint and the log. Any
+process of a node advances or rebuilds it, under one lock.
+
+A batch that must take effect as a whole first claims its devices in the metadata. Every other
+batch compares the claim, and ends it if it writes one of them. So while the claim stands, the
+revisions that its writer has checked cannot change, and nobody waits for a writer that has died.
+
+`tools/record_log_model` checks the rules for ordinary batches. See journal/record-log.md.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from contextlib import asynccontextmanager, suppress
+from pathlib import Path
+from typing import NamedTuple, NoReturn, TypeVar
+
+import msgspec
+import structlog
+
+from sparsefed.coordinator.devices import log_pages
+from sparsefed.coordinator.devices.log_format import (
+    BATCH_KIND,
+    Claim,
+    LogEntry,
+    Outcomes,
+    Position,
+    Rows,
+    TableCheckpoint,
+    decode_rows,
+    encode_rows,
+)
+from sparsefed.coordinator.devices.log_pages import PAGE_ENTRY_COUNT, LogEnd
+from sparsefed.coordinator.devices.table import RecordTable, TableDamagedError
+from sparsefed.coordinator.state.records import decode_value
+from sparsefed.coordinator.state.shared_read import SharedRead
+from sparsefed.coordinator.state.transactions import Transaction
+from sparsefed.protocol.messages import compute_digest
+from sparsefed.storage.blobs import BlobData, BlobStore, BlobUnavailableError
+from sparsefed.storage.file_locks import acquire_lock
+from sparsefed.storage.hedging import discard_outcome
+from sparsefed.storage.metadata import (
+    CorruptMetadataError,
+    FailoverError,
+    MetadataStore,
+    MetadataUnavailableError,
+)
+
+# A smaller batch is stored in its entry, which saves the fsyncs of a blob. Every read of the tail
+# transfers about 24 entries, so larger ones would cost more than they save.
+_INLINE_BYTES = 2048
+# A batch may be committed this many pages after its blob was written.
+_BLOB_PAGE_COUNT = 64
+_CONCURRENT_READ_COUNT = 8
+_COMMIT_ATTEMPT_COUNT = 8
+_REBUILD_TIMEOUT_SECONDS = 5.0
+_LOCK_POLL_SECONDS = 0.001
+_FOLLOW_INTERVAL_SECONDS = 2.0
+
+ResultT = TypeVar("ResultT")
+Witness = Callable[[bytes], Awaitable[bool]]
+"""Returns another node's result of `RecordLog.check_outcomes`."""
+
+_logger = structlog.get_logger()
+
+
+class Batch(NamedTuple):
+    """Writes that are durable, and ready to be appended."""
+
+    batch_id: int
+    rows: Rows
+    entry: LogEntry
+    last_page: int
+
+
+class _OutcomeRequest(msgspec.Struct, frozen=True, array_like=True):
+    batch_ids: Sequence[int]
+    digest: bytes
+
+
+class RecordLog:
+    """Every method raises MetadataUnavailableError if the table cannot be brought up to date."""
+
+    def __init__(
+        self,
+        metadata: MetadataStore,
+        blobs: BlobStore,
+        table_directory: Path,
+        witness: Witness | None = None,
+    ) -> None:
+        self.table = RecordTable(table_directory)
+        self._metadata = metadata
+        self._blobs = blobs
+        self._witness = witness
+        self._lock_path = table_directory.with_name(f"{table_directory.name}.lock")
+        self._tail_read = SharedRead(self._apply_tail)
+        self._end: LogEnd | None = None
+        self._applied_revision = 0
+        """The table's at the end of the last catch-up."""
+        self._own_rows: dict[int, Rows] = {}
+        self._claim_lock = asyncio.Lock()
+
+    async def catch_up(self) -> LogEnd:
+        """Apply every entry that was committed before the call. A rebuild outlives a timeout."""
+        if self.table.get_position() is not None:
+            return await self._tail_read.read()
+        try:
+            async with asyncio.timeout(_REBUILD_TIMEOUT_SECONDS):
+                return await self._tail_read.read()
+        except TimeoutError:
+            raise MetadataUnavailableError("the node is rebuilding its device table") from None
+
+    async def read(
+        self, function: Callable[[RecordTable], ResultT], last_batch_id: int = 0
+    ) -> ResultT:
+        """Return the result of `function` on the current table, which is rebuilt if it is damaged.
+
+        The log is not read if the table has `last_batch_id`, a result of `LAST_BATCH_QUERY`.
+        """
+        with suppress(MetadataUnavailableError):
+            if last_batch_id and self._has_applied(last_batch_id):
+                return function(self.table)
+        try:
+            return await self._read_current(function)
+        except TableDamagedError:
+            return await self._read_current(function)
+
+    async def read_outcomes(self, batch_ids: Sequence[int]) -> list[list[int]]:
+        """Return the devices whose write had no effect, for committed batches with a segment."""
+
+        def read_known(table: RecordTable) -> list[list[int]]:
+            outcomes = table.read_outcomes(batch_ids)
+            if None in outcomes:
+                batch_id = batch_ids[outcomes.index(None)]
+                raise TableDamagedError(f"the outcome of batch {batch_id:x} is unknown")
+            return [outcome or [] for outcome in outcomes]
+
+        # An outcome never changes, so a table that has it need not be current.
+        return await self.read(read_known, batch_ids[-1]) if batch_ids else []
+
+    async def confirm_outcomes(
+        self, batch_ids: Sequence[int], outcomes: Sequence[list[int]]
+    ) -> None:
+        """Raise an error unless another node has computed `outcomes` too, or there is none."""
+        if self._witness and batch_ids:
+            request = _OutcomeRequest(batch_ids, _compute_outcome_digest(outcomes))
+            if not await self._witness(msgspec.msgpack.encode(request)):
+                await self.discard_table(cause := "another node has computed other outcomes")
+                raise CorruptMetadataError(cause)
+
+    async def check_outcomes(self, encoded_request: BlobData) -> bool:
+        """Answer a `Witness`. Nothing shows which table is wrong, so both are then rebuilt."""
+        request = msgspec.msgpack.decode(encoded_request, type=_OutcomeRequest)
+        if _compute_outcome_digest(await self.read_outcomes(request.batch_ids)) == request.digest:
+            return True
+        await self.discard_table("another node has computed other outcomes")
+        return False
+
+    async def follow(self) -> NoReturn:
+        """Keep the table of a node without requests near the log's end, and prune its outcomes."""
+        checked_page, pruned_number = 0, 0
+        while True:
+            with suppress(MetadataUnavailableError, BlobUnavailableError, OSError):
+                if (page := (await self.catch_up()).page) != checked_page:
+                    checkpoint = await log_pages.read_checkpoint(self._metadata)
+                    if checkpoint.number != pruned_number:
+                        await self.prune_outcomes(checkpoint)
+                    checked_page, pruned_number = page, checkpoint.number
+            await asyncio.sleep(_FOLLOW_INTERVAL_SECONDS)
+
+    async def prune_outcomes(self, checkpoint: TableCheckpoint) -> None:
+        kept_ids = await self._read_stored_outcomes(checkpoint)
+        async with self._lock_table():
+            self.table.prune_outcomes(checkpoint.previous_position.revision, kept_ids)
+
+    async def prepare_batch(self, rows: Rows) -> Batch:
+        position = self.table.get_position()
+        if self._end is None or position is None or position.page > self._end.page:
+            self._end = await self.catch_up()
+        data, last_page = encode_rows(rows), self._end.page + _BLOB_PAGE_COUNT
+        if len(data) <= _INLINE_BYTES:
+            entry = LogEntry(data)
+        else:
+            entry = LogEntry(blob=await self._blobs.write(BATCH_KIND, last_page, data))
+        return Batch(log_pages.generate_batch_id(), rows, entry, last_page)
+
+    async def append_batch(
+        self,
+        batch: Batch,
+        transaction: Transaction,
+        commit: Callable[[Transaction], Awaitable[bool]],
+    ) -> list[int] | None:
+        """Append `batch` with `transaction`, and return the devices whose write had no effect.
+
+        Return None if a comparison fails. After any exception, the outcome is unknown.
+        """
+        end = self._end or await self.catch_up()
+        self._own_rows[batch.batch_id] = batch.rows
+        try:
+            for _ in range(_COMMIT_ATTEMPT_COUNT):
+                if not end.page <= batch.last_page <= end.page + 2 * _BLOB_PAGE_COUNT:
+                    break
+                is_committed = await commit(_create_attempt(batch, transaction, end))
+                (outcome,) = await self.read(lambda table: table.read_outcomes([batch.batch_id]))
+                compared, end = end.get_comparisons(), self._end or end
+                if outcome is not None:
+                    await self._close_full_page(batch, end)
+                    return outcome
+                if is_committed:
+                    raise FailoverError(f"the log no longer has the batch {batch.batch_id:x}")
+                if compared == end.get_comparisons():
+                    break
+            return None
+        finally:
+            del self._own_rows[batch.batch_id]
+
+    async def write_atomically(
+        self, rows: Rows, transaction: Transaction, metadata: MetadataStore
+    ) -> bool:
+        """Commit all of `rows` and `transaction` through `metadata`, or nothing.
+
+        `transaction` must compare whatever keeps two writers from creating the same device.
+        """
+        batch = await self.prepare_batch(rows)
+
+        async def append(transaction: Transaction) -> bool:
+            outcome = await self.append_batch(batch, transaction, lambda t: t.commit(metadata))
+            return outcome == []
+
+        claim = Claim(frozenset(n for n, r in zip(rows.numbers, rows.revisions, strict=True) if r))
+        is_alone = len(rows.numbers) == 1 and not (transaction.puts or transaction.delete_ranges)
+        if is_alone or not claim.numbers:
+            return await append(transaction)
+        async with self._claim_lock:
+            log_pages.set_claim(claiming := Transaction(), claim)
+            revision = await self._metadata.transact({}, claiming.puts)
+            log_pages.set_claim(release := Transaction(), Claim(), revision)
+            stored = await self.read(lambda table: table.read_rows(rows.numbers))
+            is_current = [row[0] if row else 0 for row in stored] == rows.revisions
+            if is_current and await append(transaction.combine(release)):
+                return True
+            await release.commit(self._metadata)
+            return False
+
+    async def _close_full_page(self, batch: Batch, end: LogEnd) -> None:
+        """The writer of a page's last entry opens the next. If it fails, a later one does."""
+        if batch.batch_id in end.batch_ids[PAGE_ENTRY_COUNT - 1 :: PAGE_ENTRY_COUNT]:
+            with suppress(MetadataUnavailableError):
+                await log_pages.open_next_page(self._metadata, end)
+
+    async def _read_current(self, function: Callable[[RecordTable], ResultT]) -> ResultT:
+        await self.catch_up()
+        # Another process may have rebuilt the table since, from an earlier checkpoint.
+        while not self._is_caught_up():
+            await self.catch_up()
+        try:
+            return function(self.table)
+        except TableDamagedError as error:
+            await self.discard_table(str(error))
+            raise
+
+    def _is_caught_up(self) -> bool:
+        position = self.table.get_position()
+        return position is not None and position.revision >= self._applied_revision
+
+    def _has_applied(self, batch_id: int) -> bool:
+        return self.table.read_outcomes([batch_id]) != [None]
+
+    async def _apply_tail(self) -> LogEnd:
+        try:
+            try:
+                return await self._advance_table()
+            except TableDamagedError as error:
+                await self.discard_table(str(error))
+                return await self._advance_table()
+        except (BlobUnavailableError, OSError) as error:
+            raise MetadataUnavailableError(f"cannot update the device table: {error}") from error
+
+    async def _advance_table(self) -> LogEnd:
+        while True:
+            position = self.table.get_position()
+            if not (position and (tail := await log_pages.read_tail(self._metadata, position))):
+                await self._rebuild_table(position)
+            elif await self._apply_entries(position, tail.entries) and tail.end:
+                last_position = tail.entries[-1][0] if tail.entries else position
+                self._end, self._applied_revision = tail.end, last_position.revision
+                return tail.end
+
+    async def _apply_entries(
+        self, start: Position, entries: list[tuple[Position, LogEntry]]
+    ) -> bool:
+        """Return whether the table has all `entries`, which other processes may apply too."""
+        positions = [start, *(position for position, _ in entries)]
+        counts: dict[Position | None, int] = {item: count for count, item in enumerate(positions)}
+        while (count := counts.get(position := self.table.get_position())) is not None:
+            if not (group := entries[count : count + _CONCURRENT_READ_COUNT]):
+                return True
+            batches = await self._read_batches(group)
+            async with self._lock_table():
+                for index, rows in enumerate(batches, count):
+                    if self.table.get_position() == positions[index]:
+                        self.table.apply_batch(positions[index + 1], rows)
+        return position is not None and self._has_applied(positions[-1].batch_id)
+
+    async def _read_batches(self, entries: list[tuple[Position, LogEntry]]) -> list[Rows]:
+        own = [self._own_rows.get(position.batch_id) for position, _ in entries]
+        pairs = list(zip(own, (entry for _, entry in entries), strict=True))
+        pointers = [entry.blob for rows, entry in pairs if entry.blob and not rows]
+        blobs = iter(await asyncio.gather(*map(self._blobs.read, pointers)))
+        return [rows or decode_rows(entry.rows or next(blobs)) for rows, entry in pairs]
+
+    async def _rebuild_table(self, invalid_position: Position | None) -> None:
+        async with self._lock_table():
+            if self.table.get_position() not in (None, invalid_position):
+                return
+            checkpoint = await log_pages.read_checkpoint(self._metadata)
+            if checkpoint.position == invalid_position:
+                raise CorruptMetadataError("the record log lacks the entry of its checkpoint")
+            self.table.discard()
+            reads = map(asyncio.ensure_future, map(self._blobs.read, checkpoint.chunks))
+            read = next(reads, None)
+            while read is not None:
+                data = await read
+                if (read := next(reads, None)) is not None:
+                    read.add_done_callback(discard_outcome)
+                await asyncio.to_thread(self.table.load_chunk, decode_rows(data))
+            outcomes = await self._read_stored_outcomes(checkpoint)
+            await asyncio.to_thread(self.table.finish_loading, checkpoint.position, outcomes)
+            if checkpoint.number:
+                _logger.info("device_table_rebuilt", checkpoint_number=checkpoint.number)
+
+    async def _read_stored_outcomes(self, checkpoint: TableCheckpoint) -> dict[int, list[int]]:
+        if checkpoint.outcomes is None:
+            return {}
+        return decode_value(Outcomes, await self._blobs.read(checkpoint.outcomes)).lost_numbers
+
+    async def discard_table(self, cause: str) -> None:
+        _logger.error("device_table_damaged", error=cause)
+        if self.table.get_position() is not None:
+            async with self._lock_table():
+                self.table.discard()
+
+    @asynccontextmanager
+    async def _lock_table(self) -> AsyncIterator[None]:
+        with self._lock_path.open("ab", buffering=0) as file:
+            await acquire_lock(file, _LOCK_POLL_SECONDS)
+            yield
+
+
+def _create_attempt(batch: Batch, transaction: Transaction, end: LogEnd) -> Transaction:
+    attempt = Transaction(end.get_comparisons()).combine(transaction)
+    if batch.entry.blob:
+        attempt.compare_replicas(batch.entry.blob)
+    if not end.claim.numbers.isdisjoint(batch.rows.numbers):
+        log_pages.set_claim(attempt, Claim())
+    log_pages.add_entry(attempt, end.page, batch.batch_id, batch.entry)
+    return attempt
+
+
+def _compute_outcome_digest(outcomes: Sequence[list[int]]) -> bytes:
+    return compute_digest(msgspec.msgpack.encode(list(map(sorted, outcomes))))

@@ -1,0 +1,124 @@
+"""Writes checkpoints of the table, which let the record log be trimmed.
+
+One transaction stores a checkpoint and trims the log, so a crash leaves only unused blobs. The log
+keeps the entries since the previous checkpoint, so a node that is a little behind needs no rebuild.
+"""
+
+import asyncio
+from collections.abc import Iterator
+from contextlib import ExitStack
+from typing import NoReturn
+
+import structlog
+
+from sparsefed.coordinator.devices import keys, log_pages
+from sparsefed.coordinator.devices.log_format import (
+    BATCH_KIND,
+    TABLE_KIND,
+    LogEntry,
+    Outcomes,
+    Rows,
+    TableCheckpoint,
+    encode_rows,
+)
+from sparsefed.coordinator.devices.log_pages import CHECKPOINT_QUERY, PAGE_ENTRY_COUNT
+from sparsefed.coordinator.devices.table import TableDamagedError
+from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.records import decode_value, encode_value
+from sparsefed.coordinator.state.transactions import Transaction, run_queries, run_query
+from sparsefed.storage.blobs import BlobPointer, BlobUnavailableError
+from sparsefed.storage.metadata import (
+    SCAN_PAGE_SIZE,
+    MetadataStore,
+    MetadataUnavailableError,
+    scan_pages,
+)
+
+# Between these bounds, a checkpoint follows one entry per four devices. The upper one bounds the
+# keys in etcd and the files of a node.
+_MINIMUM_ENTRY_COUNT = 1024
+_MAXIMUM_ENTRY_COUNT = 25_000
+_DEVICES_PER_ENTRY = 4
+_CHECK_INTERVAL_SECONDS = 10.0
+_ATTEMPT_COUNT = 3
+
+_logger = structlog.get_logger()
+
+
+async def maintain_checkpoints(context: CoordinatorContext) -> NoReturn:
+    while True:
+        await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
+        try:
+            if await is_checkpoint_due(context):
+                await write_checkpoint(context)
+        except (BlobUnavailableError, MetadataUnavailableError, OSError) as error:
+            _logger.warning("table_checkpoint_failed", error=str(error))
+
+
+async def is_checkpoint_due(context: CoordinatorContext) -> bool:
+    results = await run_queries(context.metadata, [CHECKPOINT_QUERY, context.devices.counts])
+    checkpoint = results.get_result(CHECKPOINT_QUERY)
+    counts, position = results.get_result(context.devices.counts), context.log.table.get_position()
+    if not (checkpoint and counts and position):
+        return False
+    limit = max(sum(counts.by_tier.values()) // _DEVICES_PER_ENTRY, _MINIMUM_ENTRY_COUNT)
+    entry_count = (position.page - checkpoint.position.page) * PAGE_ENTRY_COUNT
+    return entry_count >= min(limit, _MAXIMUM_ENTRY_COUNT)
+
+
+async def write_checkpoint(context: CoordinatorContext) -> TableCheckpoint:
+    """Store and return a checkpoint with every write that was committed before the call."""
+    for _ in range(_ATTEMPT_COUNT):
+        try:
+            if checkpoint := await _attempt_checkpoint(context):
+                _logger.info("table_checkpoint_written", checkpoint_number=checkpoint.number)
+                return checkpoint
+        except TableDamagedError as error:
+            await context.log.discard_table(str(error))
+    raise MetadataUnavailableError("restarts or other writers keep interrupting the checkpoint")
+
+
+async def _attempt_checkpoint(context: CoordinatorContext) -> TableCheckpoint | None:
+    await log_pages.read_checkpoint(context.metadata)
+    results = await run_queries(context.metadata, [CHECKPOINT_QUERY])
+    if (previous := results.get_result(CHECKPOINT_QUERY)) is None:
+        return None
+    number = log_pages.get_next_number(previous)
+    with ExitStack() as stack:
+        snapshot = await context.log.read(lambda table: stack.enter_context(table.open_snapshot()))
+        position, chunks, remaining = snapshot.position, list[BlobPointer](), snapshot.read_chunks()
+        while data := await asyncio.to_thread(_encode_next_chunk, remaining):
+            chunks.append(await context.blobs.write(TABLE_KIND, number, data))
+    batch_ids = await context.model.list_batch_ids(position.revision)
+    lost_numbers = await context.log.read_outcomes(batch_ids)
+    await context.log.confirm_outcomes(batch_ids, lost_numbers)
+    outcomes = Outcomes(dict(zip(batch_ids, lost_numbers, strict=True)))
+    outcome_blob = await context.blobs.write(TABLE_KIND, number, encode_value(outcomes))
+    checkpoint = TableCheckpoint(number, position, previous.position, chunks, outcome_blob)
+    transaction = Transaction()
+    for blob in (*chunks, outcome_blob):
+        transaction.compare_replicas(blob)
+    log_pages.set_checkpoint(transaction, checkpoint, results.get_revision(CHECKPOINT_QUERY))
+    return checkpoint if await transaction.commit(context.metadata) else None
+
+
+def _encode_next_chunk(chunks: Iterator[Rows]) -> bytes:
+    return encode_rows(rows) if (rows := next(chunks, None)) else b""
+
+
+async def read_next_chunk_version(metadata: MetadataStore) -> int:
+    """Return the version under which the chunks for `start_log` are safe from deletion."""
+    return log_pages.get_next_number(await run_query(metadata, CHECKPOINT_QUERY))
+
+
+async def list_live_log_blobs(metadata: MetadataStore) -> tuple[dict[str, int], list[BlobPointer]]:
+    """Return each kind's watermark, below which blobs may be deleted, and the blobs in use."""
+    pointers = list[BlobPointer]()
+    async for page in scan_pages(metadata, (keys.LOG_PREFIX, keys.CLAIM_KEY), SCAN_PAGE_SIZE):
+        entries = (decode_value(LogEntry, entry.value) for entry in page if entry.value)
+        pointers += (entry.blob for entry in entries if entry.blob)
+    # Read last, so that it holds the entries that were trimmed during the scan.
+    if (checkpoint := await run_query(metadata, CHECKPOINT_QUERY)) is None:
+        return {}, []
+    watermarks = {BATCH_KIND: log_pages.get_first_page(checkpoint), TABLE_KIND: checkpoint.number}
+    return watermarks, [*pointers, *checkpoint.chunks, *filter(None, [checkpoint.outcomes])]
