@@ -10,16 +10,17 @@ from tests.support.coordinator_harness import CoordinatorHarness
 
 async def test_requests_share_commits_while_the_quorum_is_slow(tmp_path, monkeypatch):
     harness = await CoordinatorHarness.create(tmp_path, (128,) * 7)
-    harness.admission = Admission(dataclasses.replace(harness.context, is_quorum_slow=lambda: True))
-    transact, record_counts = harness.context.metadata.transact, []
+    harness.context = dataclasses.replace(harness.context, is_quorum_slow=lambda: True)
+    harness.admission = Admission(harness.context)
+    prepare_batch, record_counts = harness.context.log.prepare_batch, []
 
-    async def record_commit(comparisons, puts, *arguments):
-        record_counts.append(len(puts))
+    async def record_commit(rows):
+        record_counts.append(len(rows.numbers))
         if len(record_counts) == 1:
             await asyncio.sleep(1.5)  # The delay follows the duration of recent commits.
-        return await transact(comparisons, puts, *arguments)
+        return await prepare_batch(rows)
 
-    monkeypatch.setattr(harness.context.metadata, "transact", record_commit)
+    monkeypatch.setattr(harness.context.log, "prepare_batch", record_commit)
     await harness.devices[0].check_in()
     async with asyncio.TaskGroup() as tasks:
         for device in harness.devices[1:]:

@@ -29,11 +29,10 @@ def wrap_function(module_name, path):
 
 
 def omit_record_comparison():
-    @wrap_function("coordinator.devices.store", "DeviceStore.set_records")
-    def compare_nothing(original, self, transaction, devices):
-        comparisons = dict(transaction.comparisons)
-        original(self, transaction, devices)
-        transaction.comparisons = comparisons
+    @wrap_function("coordinator.devices.table", "RecordTable.apply_batch")
+    def compare_nothing(original, self, position, rows):
+        revisions = [row[0] if row else 0 for row in self.read_rows(rows.numbers)]
+        original(self, position, replace(rows, revisions=revisions))
 
 
 def acknowledge_before_write_quorum():
