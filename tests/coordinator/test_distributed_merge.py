@@ -37,7 +37,8 @@ class InProcessCluster:
     def __init__(self, context):
         self.blobs = {name: CountingBlobStore(context.blobs) for name in WRITER_NAMES}
         self.services = {
-            name: PartialSumService(context.manifest, self.blobs[name]) for name in WRITER_NAMES
+            name: PartialSumService(context.manifest, self.blobs[name], context.cache_directory)
+            for name in WRITER_NAMES
         }
         self.merge = DistributedMerge(
             dataclasses.replace(context, blobs=self.blobs["leader"], merge_peers=self)

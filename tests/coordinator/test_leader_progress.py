@@ -20,7 +20,7 @@ async def run_leader(harness, monkeypatch, step):
     monkeypatch.setattr(lease, "_EXPIRY_SECONDS", 1000.0)
     monkeypatch.setattr(lease, "_SLOW_NODE_DELAY_SECONDS", 1000.0)
     monkeypatch.setattr(loop.Leader, "_drive_round", lambda *_: step())
-    clock = Mock(synchronize_clock=asyncio.Event().wait)
+    clock = Mock(synchronize_clock=asyncio.Event().wait, list_standby_candidates=list)
     await LeaderLease(harness.context).acquire()
     other_lease = LeaderLease(dataclasses.replace(harness.context, node_name="node1"))
     async with asyncio.timeout(30), asyncio.TaskGroup() as group:

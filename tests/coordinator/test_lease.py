@@ -1,5 +1,6 @@
 import asyncio
 import dataclasses
+from unittest.mock import Mock
 
 from sparsefed.coordinator.fleet.keys import LEASE_KEY
 from sparsefed.coordinator.fleet.records import Lease
@@ -81,3 +82,39 @@ async def test_lease_expires_later_while_the_quorum_is_slow(harness):
 
     assert takeover.cancel()
     assert await read_holder(harness) == "c"
+
+
+async def test_holder_keeps_its_standby_while_that_node_answers(harness, monkeypatch):
+    names = ["a", "c"]
+    holder = LeaderLease(dataclasses.replace(harness.context, node_name="a"), lambda: names)
+    monkeypatch.setattr("sparsefed.coordinator.leader.lease._STANDBY_TIMEOUT_SECONDS", 1e-9)
+    standby_names = []
+    for names[:] in (["a", "c"], ["a", "b", "c"], ["a", "b"], ["a"]):
+        await holder.acquire()
+        standby_names.append(holder.standby_name)
+    assert standby_names == ["c", "c", "b", ""]
+
+
+async def test_time_without_a_quorum_does_not_expire_the_lease(harness, monkeypatch):
+    await create_lease(harness, "a").acquire()
+    metadata, clock, is_read = harness.context.metadata, Mock(return_value=0.0), asyncio.Event()
+    monkeypatch.setattr("sparsefed.coordinator.leader.lease.time", Mock(monotonic=clock))
+    contender = create_lease(harness, "b")
+    await contender._read_entry()
+
+    async def read_after_an_outage(keys, read=metadata.read):
+        if not clock():
+            clock.return_value = 100.0
+            raise FailoverError
+        return await read(keys)
+
+    async def record_wait(*_):
+        is_read.set()
+        await asyncio.Future()
+
+    monkeypatch.setattr(metadata, "read", read_after_an_outage)
+    monkeypatch.setattr(contender, "_watch_renewals", record_wait)
+    tasks = list(map(asyncio.create_task, (contender.acquire(), is_read.wait())))
+    await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    assert tasks[0].cancel()
+    assert await read_holder(harness) == "a"

@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from sparsefed.compression.codec import add_payload
 from sparsefed.coordinator.downloads.differences import DifferenceStore
 from sparsefed.coordinator.fleet.records import Clock
-from sparsefed.coordinator.leader.distributed_merge import DistributedMerge
 from sparsefed.coordinator.leader.master import MasterModel, ReplayError, load_master
 from sparsefed.coordinator.leader.merge import Merge
 from sparsefed.coordinator.leader.publisher import Publisher
@@ -21,7 +20,6 @@ from sparsefed.coordinator.models.versions import check_version_is_retained
 from sparsefed.coordinator.state.control import change_settings, roll_back
 from sparsefed.coordinator.state.view import write_head
 from sparsefed.errors import InputError
-from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.storage.blobs import BlobUnavailableError
 from sparsefed.storage.metadata import MetadataUnavailableError, get_key_range
 from tests.support.coordinator_harness import CoordinatorHarness
@@ -90,17 +88,7 @@ async def test_failed_read_adds_nothing_and_can_be_repeated(harness):
 def test_replay_limit_is_proportional_to_the_model(harness, bytes_per_parameter, is_due):
     model = MasterModel(harness.manifest)
     model.replay_bytes = bytes_per_parameter * harness.manifest.parameter_count
-    assert is_checkpoint_due(model, harness.manifest, 60) == is_due
-
-
-@pytest.mark.parametrize(
-    ("replay_bytes", "round_seconds", "is_due"),
-    [(4e8, 20, True), (4e8, 60, False), (1e8, 1, False)],
-)
-def test_short_rounds_limit_the_replay(harness, replay_bytes, round_seconds, is_due):
-    model, manifest = MasterModel(harness.manifest), create_manifest(ForecasterConfig(16_250_000))
-    model.replay_bytes = replay_bytes
-    assert is_checkpoint_due(model, manifest, round_seconds) == is_due
+    assert is_checkpoint_due(model, harness.manifest) == is_due
 
 
 async def test_replay_refuses_a_version_whose_segments_are_incomplete(harness):
@@ -108,7 +96,7 @@ async def test_replay_refuses_a_version_whose_segments_are_incomplete(harness):
     key = next(iter(await harness.context.model.read_segments(0)))
     await harness.context.metadata.transact({}, {}, [get_key_range(key)])
     with pytest.raises(ReplayError, match="segments of version 1 differ"):
-        await load_master(harness.context, 1, DistributedMerge(harness.context))
+        await load_master(harness.context, 1)
 
 
 async def test_shell_without_updates_keeps_its_weights(harness):
@@ -194,7 +182,7 @@ async def test_failure_at_every_leader_write_gives_the_same_model(
                 await harness.advance_time(0)
             metadata.transact = transact
         versions = await list_versions(harness)
-        model = await load_master(harness.context, 20, DistributedMerge(harness.context))
+        model = await load_master(harness.context, 20)
         state = model.encode_checkpoint()
         await metadata.close()
         return [(record.sum_digests, record.checksums) for record in versions], state

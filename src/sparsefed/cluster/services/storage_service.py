@@ -47,7 +47,7 @@ async def _run_single_node(node: Node, metadata: MetadataStore) -> None:
 
 async def _run_replica(node: Node, stores: ReplicatedStores) -> None:
     (manifest, model_version), placement = load_current_model(node), stores.get_placement()
-    partial_sums = PartialSumService(manifest, stores.blobs, model_version)
+    partial_sums = PartialSumService(manifest, stores.blobs, node.cache_directory, model_version)
     health = HealthMonitor(node, stores)
     if len(placement.list_holders(node.name)) < len(placement.nodes):
         asyncio.get_running_loop().run_in_executor(None, compile_merge, manifest)

@@ -27,5 +27,8 @@ class ClockDriver(Protocol):
         `watch` covers the view and the segments, which need a read at most every `poll_seconds`.
         """
 
+    def list_standby_candidates(self) -> list[str]:
+        """Return the nodes that answer, or none if this clock waits for a late leader anyway."""
+
     def stop_driving(self) -> None:
         """Called when this node has lost the lease."""

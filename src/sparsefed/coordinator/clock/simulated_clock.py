@@ -154,5 +154,8 @@ class SimulatedClockDriver:
             async with asyncio.timeout(poll_seconds):
                 await self.barrier.completed.wait()
 
+    def list_standby_candidates(self) -> list[str]:
+        return []
+
     def stop_driving(self) -> None:
         self.barrier.set_window(None)

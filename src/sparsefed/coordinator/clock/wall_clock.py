@@ -57,9 +57,11 @@ class WallClockDriver:
         self._read_clocks = read_clocks
         self._known_clock: Clock | None = None
         self._agreement_deadline = math.inf
+        self._reachable_names: list[str] = []
 
     async def synchronize_clock(self) -> None:
         readings, clock = await self._read_clocks(), self._known_clock
+        self._reachable_names = [name for name, reading in readings.items() if reading]
         if clock is None or compute_clock(clock, readings) != clock:
             clock = await self._update_record()
         is_registered = readings.keys() <= clock.boots.keys()
@@ -88,8 +90,11 @@ class WallClockDriver:
                 await asyncio.sleep(poll_seconds)
                 await watch.wait_for_change()
 
+    def list_standby_candidates(self) -> list[str]:
+        return self._reachable_names
+
     def stop_driving(self) -> None:
-        self._known_clock = None
+        self._known_clock, self._reachable_names = None, []
 
     async def _update_record(self) -> Clock:
         view = await read_view(self._context)

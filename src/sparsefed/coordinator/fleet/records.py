@@ -71,3 +71,4 @@ class Clock(Record, frozen=True):
 
 class Lease(Record, frozen=True):
     node_name: str
+    standby_name: str = ""

@@ -19,7 +19,7 @@ from sparsefed.storage.blobs import BlobData, BlobUnavailableError
 from sparsefed.storage.hedging import discard_outcome
 
 # The usual size of a partial sum. Fewer bytes of segments are cheaper to fetch as they are.
-_PARTIAL_SUM_BYTES_PER_PARAMETER = 3
+PARTIAL_SUM_BYTES_PER_PARAMETER = 3
 # Generous, because a busy peer is still faster than fetching its segments. `request_sum` notices
 # a silent one much earlier.
 _BASE_TIMEOUT_SECONDS = 10.0
@@ -36,7 +36,7 @@ class DistributedMerge:
     def __init__(self, context: CoordinatorContext) -> None:
         self._context = context
         self._merge = Merge(context.manifest)
-        self._minimum_share_bytes = _PARTIAL_SUM_BYTES_PER_PARAMETER * len(self._merge.sums)
+        self._minimum_share_bytes = PARTIAL_SUM_BYTES_PER_PARAMETER * len(self._merge.sums)
         self._addition: asyncio.Task[None] | None = None
         self._segment_count, self._arrival_time = 0, 0.0
         self._failed_peers: set[str] = set()

@@ -16,8 +16,8 @@ from sparsefed.coordinator.downloads.differences import Lattice
 from sparsefed.coordinator.leader.checkpoint_format import CheckpointBuffer, restore_state
 from sparsefed.coordinator.leader.distributed_merge import DistributedMerge
 from sparsefed.coordinator.leader.merge import Merge
+from sparsefed.coordinator.leader.published_sums import fetch_published_sum
 from sparsefed.coordinator.models.records import Head, VersionRecord
-from sparsefed.coordinator.models.segments import count_bytes
 from sparsefed.coordinator.models.versions import read_payloads
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.transactions import run_queries
@@ -47,7 +47,7 @@ class MasterModel:
 
     def apply_version(self, merge: Merge, plan: Plan) -> list[bytes]:
         """Become the next version by applying `merge`. Return the moves of each shell."""
-        self._apply_merge(merge, plan.recipe)
+        self._apply_merge(merge, merge.count_shell_updates(), plan.recipe)
         moves = select_moves(self._state, self._manifest, plan, self.version - self._model_version)
         self._apply_moves(moves)
         return moves
@@ -59,14 +59,12 @@ class MasterModel:
         return moves
 
     def replay(self, record: VersionRecord, merge: Merge, moves: list[bytes]) -> None:
-        """Become the published version `record`."""
+        """Become the published version `record`. `merge` must have its digests."""
         if record.rollback_target is None:
-            self._apply_merge(merge, record.recipe)
+            self._apply_merge(merge, record.update_counts, record.recipe)
             self._apply_moves(moves)
         else:
             self._apply_rollback(moves)
-        if merge.compute_digests() != record.sum_digests:
-            raise ReplayError(f"the segments of version {record.version} differ from its digests")
         if self.compute_checksums() != record.checksums:
             raise ReplayError(f"the moves of version {record.version} differ from its checksums")
 
@@ -82,9 +80,9 @@ class MasterModel:
     def restore_checkpoint(self, version: int, data: bytes) -> None:
         restore_state(self._buffer.prepare_write(), data)
         self.version = self.checkpoint_version = version
+        self.replay_bytes = 0
 
-    def _apply_merge(self, merge: Merge, recipe: Recipe) -> None:
-        counts = merge.count_shell_updates()
+    def _apply_merge(self, merge: Merge, counts: list[int], recipe: Recipe) -> None:
         apply_sums(
             self._buffer.prepare_write(),
             self._manifest,
@@ -93,7 +91,7 @@ class MasterModel:
             merge.sums,
             counts,
         )
-        self.replay_bytes += count_bytes(merge.segments)
+        self.replay_bytes += merge.byte_count
 
     def _apply_rollback(self, moves: list[bytes]) -> None:
         self._apply_moves(moves)
@@ -110,19 +108,45 @@ class MasterModel:
 
 
 async def load_master(
-    context: CoordinatorContext, version: int, distributed_merge: DistributedMerge
+    context: CoordinatorContext,
+    version: int,
+    model: MasterModel | None = None,
+    leader_name: str = "",
 ) -> MasterModel:
-    """Return the model at `version`, or at the checkpoint's version if that is later."""
+    """Return the model at `version`, or at the checkpoint's version if that is later.
+
+    It continues from `model`, which an exception invalidates. The node `leader_name` may have the
+    sum of `version`.
+    """
     results = await run_queries(context.metadata, [context.model.head, context.model.checkpoint])
     head = results.get_result(context.model.head) or Head()
-    model = await asyncio.to_thread(MasterModel, context.manifest, head.version - head.model_age)
-    if checkpoint := results.get_result(context.model.checkpoint):
+    checkpoint = results.get_result(context.model.checkpoint)
+    if model is None or model.version > version:
+        model = await asyncio.to_thread(
+            MasterModel, context.manifest, head.version - head.model_age
+        )
+    elif leader_name and model.version == version - 1:
+        for record in await context.model.read_versions(version, version):
+            if merge := await fetch_published_sum(context, leader_name, record):
+                await _replay_version(context, model, record, merge)
+    if checkpoint and checkpoint.version > model.version:  # The earlier segments are deleted.
         data = await context.blobs.read(checkpoint.blob)
         await asyncio.to_thread(model.restore_checkpoint, checkpoint.version, data)
         del data  # The replay needs as much memory for its sum.
+    elif checkpoint and checkpoint.version > model.checkpoint_version:
+        model.checkpoint_version, model.replay_bytes = checkpoint.version, 0
+    distributed_merge = DistributedMerge(context)
     for record in await context.model.read_versions(model.version + 1, version):
         segments = await context.model.read_segments(model.version)
         merge = await distributed_merge.compute_sum(segments)
-        moves = await read_payloads(context.blobs, record.moves)
-        await asyncio.to_thread(model.replay, record, merge, moves)
+        if await asyncio.to_thread(merge.compute_digests) != record.sum_digests:
+            raise ReplayError(f"the segments of version {record.version} differ from its digests")
+        await _replay_version(context, model, record, merge)
     return model
+
+
+async def _replay_version(
+    context: CoordinatorContext, model: MasterModel, record: VersionRecord, merge: Merge
+) -> None:
+    moves = await read_payloads(context.blobs, record.moves)
+    await asyncio.to_thread(model.replay, record, merge, moves)

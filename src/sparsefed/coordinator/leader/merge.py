@@ -34,13 +34,15 @@ class Merge:
         self.sums = _create_sums(manifest.parameter_count)
         self._bound = 0.0  # Of the absolute values of `sums`.
         self.segments: Segments = {}
+        self.byte_count = 0
+        """Of the segments in the sum."""
         self._shell_bounds = manifest.shell_bounds
         self._buffers: list[NDArray[np.uint8]] = []  # Reused, to avoid page faults.
 
     async def retain_subset(self, segments: Segments) -> None:
         """Clear the sum unless it holds only some of `segments`."""
         if any(segments.get(key) != segment for key, segment in self.segments.items()):
-            self.segments, self._bound = {}, 0.0
+            self.segments, self.byte_count, self._bound = {}, 0, 0.0
             await asyncio.to_thread(self.sums.fill, 0)  # Cheaper than faulting in new pages.
 
     def select_missing(self, segments: Segments) -> Segments:
@@ -61,7 +63,7 @@ class Merge:
                 buffer, size = await read
                 read = next(reads, None)
                 await asyncio.to_thread(self._add_payloads, buffer[:size].data, update_count)
-                self.segments |= groups[added_count]
+                self._record_segments(groups[added_count])
                 added_count += 1
                 self._buffers.append(buffer)
         finally:
@@ -78,7 +80,7 @@ class Merge:
                 lambda: self._reserve_range(partial_sum.compute_bound(self.sums))
             )
             await asyncio.to_thread(partial_sum.add_to, self.sums)
-            self.segments |= segments
+            self._record_segments(segments)
 
     def count_shell_updates(self) -> list[int]:
         """Return the number of updates that cover each shell."""
@@ -90,6 +92,10 @@ class Merge:
         return [
             _compute_digest(self.sums[start:stop]) for start, stop in pairwise(self._shell_bounds)
         ]
+
+    def _record_segments(self, segments: Segments) -> None:
+        self.segments |= segments
+        self.byte_count += count_bytes(segments)
 
     def _add_payloads(self, payloads: BlobData, version_update_count: int) -> None:
         if len(self.sums) > BLOCK_SIZE or version_update_count >= _KERNEL_UPDATE_COUNT:

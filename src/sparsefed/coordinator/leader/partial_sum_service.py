@@ -1,10 +1,12 @@
 """Adds up, for the leader, segments that this node holds."""
 
 import asyncio
+from pathlib import Path
 
 import msgspec
 
 from sparsefed.coordinator.leader.merge import Merge
+from sparsefed.coordinator.leader.published_sums import read_published_sum
 from sparsefed.coordinator.state.partial_sums import SumRequest, encode_partial_sum
 from sparsefed.model.manifest import Manifest
 from sparsefed.storage.blobs import BlobData, BlobStore, BlobUnavailableError
@@ -13,7 +15,10 @@ from sparsefed.storage.blobs import BlobData, BlobStore, BlobUnavailableError
 class PartialSumService:
     """Caches the last request's sum, so a request for a superset adds only the new segments."""
 
-    def __init__(self, manifest: Manifest, blobs: BlobStore, model_version: int = 0) -> None:
+    def __init__(
+        self, manifest: Manifest, blobs: BlobStore, cache_directory: Path, model_version: int = 0
+    ) -> None:
+        self._cache_directory = cache_directory
         self._model_version = model_version
         self._manifest = manifest
         self._blobs = blobs
@@ -25,6 +30,8 @@ class PartialSumService:
         request = msgspec.msgpack.decode(body, type=SumRequest)
         if request.model_version != self._model_version:
             raise BlobUnavailableError("the node and the leader have different models")
+        if version := request.published_version:
+            return await asyncio.to_thread(read_published_sum, self._cache_directory, version)
         async with self._lock:
             # After a failure the sum may hold a part of a segment, so only a success caches it.
             merge, self._merge = self._merge or Merge(self._manifest), None

@@ -1,6 +1,7 @@
 """Turns a sealed version into the next published one. Any leader can do so, even two at once."""
 
 import asyncio
+from collections.abc import Callable
 
 import structlog
 from msgspec.structs import replace
@@ -8,8 +9,9 @@ from msgspec.structs import replace
 from sparsefed.coordinator.downloads.differences import DifferenceStore
 from sparsefed.coordinator.leader import retention
 from sparsefed.coordinator.leader.distributed_merge import DistributedMerge
-from sparsefed.coordinator.leader.master import MasterModel, load_master
+from sparsefed.coordinator.leader.master import MasterModel, ReplayError, load_master
 from sparsefed.coordinator.leader.merge import Merge
+from sparsefed.coordinator.leader.published_sums import write_published_sum
 from sparsefed.coordinator.leader.replacement import publish_replacement
 from sparsefed.coordinator.leader.round_events import RoundEvent
 from sparsefed.coordinator.models import head_transitions
@@ -25,6 +27,9 @@ from sparsefed.coordinator.state.view import ClusterView, read_view, write_head
 from sparsefed.storage.blobs import BlobUnavailableError
 from sparsefed.storage.metadata import MetadataUnavailableError
 
+STEP_ERRORS = (MetadataUnavailableError, BlobUnavailableError, ReplayError, OSError)
+"""After these, a `Publisher` is consistent, and a retry may succeed."""
+
 # A large cohort checks in during the first half of a round, which a checkpoint would slow down.
 _CHECKPOINT_DELAY_SECONDS_PER_UPDATE = 0.002
 
@@ -37,18 +42,31 @@ class Publisher:
     def __init__(self, context: CoordinatorContext) -> None:
         self.segments: Segments = {}
         """The result of the last call of `read_segments`."""
+        self.has_standby: Callable[[], bool] = bool
         self._context = context
+        self._segments_version = 0
         self._model: MasterModel | None = None
         self._merge = DistributedMerge(context)
         self._checkpoint_task: asyncio.Task[None] | None = None
 
     async def read_segments(self, version: int) -> Segments:
         self.segments = await self._context.model.read_segments(version, self.segments)
+        self._segments_version = version
         return self.segments
+
+    def get_segments(self, version: int) -> Segments:
+        """Return those segments of `version` that have been read."""
+        return self.segments if version == self._segments_version else {}
 
     def is_prepared(self, base_version: int) -> bool:
         """Return whether `prepare_version` has nothing to wait for."""
         return self._model is not None and self._model.version == base_version
+
+    async def follow_version(self, version: int, leader_name: str = "") -> MasterModel:
+        """Advance the model to `version`, or to a later one that another node has published."""
+        model, self._model = self._model, None  # A failed replay leaves it inconsistent.
+        self._model = await load_master(self._context, version, model, leader_name)
+        return self._model
 
     async def prepare_version(self, base_version: int, segments: Segments) -> None:
         """Do the work that need not wait for the seal of `base_version`."""
@@ -85,6 +103,8 @@ class Publisher:
             _logger.info(RoundEvent.PUBLISHED, version=model.version, update_count=update_count)
             self._model = model
             self._start_checkpoint(model, view)
+            if self.has_standby():
+                await write_published_sum(self._context, model.version, merge)
 
     async def _publish(
         self,
@@ -124,17 +144,16 @@ class Publisher:
 
     async def _load_model(self, version: int) -> MasterModel:
         """Return the model of `version`, or of a later one that another leader has published."""
-        if self._model is None or self._model.version != version:
-            self._model = None  # Frees the memory before the next model is allocated.
-            await self._merge.add_early(await self.read_segments(version))
-            self._model = await load_master(self._context, version, DistributedMerge(self._context))
-            _logger.info("model_loaded", version=self._model.version)
-        return self._model
+        if self._model is not None and self._model.version == version:
+            return self._model
+        await self._merge.add_early(await self.read_segments(version))
+        model = await self.follow_version(version)
+        _logger.info("model_loaded", version=model.version)
+        return model
 
     def _start_checkpoint(self, model: MasterModel, view: ClusterView) -> None:
         is_saving = self._checkpoint_task is not None and not self._checkpoint_task.done()
-        manifest, round_seconds = self._context.manifest, view.control.plan.round_seconds
-        if retention.is_checkpoint_due(model, manifest, round_seconds) and not is_saving:
+        if retention.is_checkpoint_due(model, self._context.manifest) and not is_saving:
             self._checkpoint_task = asyncio.create_task(
                 self._save_checkpoint(model, model.encode_checkpoint(), view)
             )

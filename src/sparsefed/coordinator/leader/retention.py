@@ -25,12 +25,9 @@ from sparsefed.storage.blobs import BlobData
 # The retention window extends to the last good version. This bounds an ignored alert's disk use.
 _MAXIMUM_GOOD_VERSION_AGE = 16_384
 
-# These bound the time that a new leader needs for its replay.
+# These bound the time that a new standby or leader needs for its replay.
 _CHECKPOINT_INTERVAL = 16
 _MAXIMUM_REPLAY_BYTES_PER_PARAMETER = 64  # About 7 times the checkpoint's size.
-_MINIMUM_REPLAY_BYTES_PER_PARAMETER = 20
-# Per second of a round. A busy node replays them in a quarter of that time.
-_REPLAY_BYTES_PER_SECOND = 18_000_000
 
 
 async def write_snapshot(context: CoordinatorContext, model: MasterModel) -> Snapshot | None:
@@ -55,12 +52,8 @@ async def find_oldest_version(store: ModelStore, head: Head) -> int:
     return oldest_version // SNAPSHOT_INTERVAL * SNAPSHOT_INTERVAL
 
 
-def is_checkpoint_due(model: MasterModel, manifest: Manifest, round_seconds: float) -> bool:
-    size = manifest.parameter_count
-    limit_bytes = max(
-        _REPLAY_BYTES_PER_SECOND * round_seconds, _MINIMUM_REPLAY_BYTES_PER_PARAMETER * size
-    )
-    limit_bytes = min(limit_bytes, _MAXIMUM_REPLAY_BYTES_PER_PARAMETER * size)
+def is_checkpoint_due(model: MasterModel, manifest: Manifest) -> bool:
+    limit_bytes = _MAXIMUM_REPLAY_BYTES_PER_PARAMETER * manifest.parameter_count
     version_count = model.version - model.checkpoint_version
     return version_count >= _CHECKPOINT_INTERVAL or model.replay_bytes >= limit_bytes
 

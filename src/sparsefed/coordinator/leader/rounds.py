@@ -58,12 +58,21 @@ async def advance_round(
     if head == view.head or (head.sealed and not publisher.is_prepared(head.version)):
         await publisher.prepare_version(head.version, segments)
         return head.sealed
-    if await write_head(context, view, head):
-        fields = {"version": head.version, "update_count": count_updates(segments)}
-        if head.sealed:
-            _logger.info(RoundEvent.SEALED, is_early=now < (view.head.deadline or now), **fields)
-        elif head.aborted_count > view.head.aborted_count:
-            _logger.info(RoundEvent.ABORTED, quorum=view.control.plan.quorum, **fields)
+    await write_round(context, view, head, segments, now)
+    return True
+
+
+async def write_round(
+    context: CoordinatorContext, view: ClusterView, head: Head, segments: Segments, now: float
+) -> bool:
+    """Store the result of `decide_round`. Return False if `view` is out of date."""
+    if not await write_head(context, view, head):
+        return False
+    fields = {"version": head.version, "update_count": count_updates(segments)}
+    if head.sealed:
+        _logger.info(RoundEvent.SEALED, is_early=now < (view.head.deadline or now), **fields)
+    elif head.aborted_count > view.head.aborted_count:
+        _logger.info(RoundEvent.ABORTED, quorum=view.control.plan.quorum, **fields)
     return True
 
 

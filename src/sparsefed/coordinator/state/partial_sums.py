@@ -25,6 +25,8 @@ class SumRequest(msgspec.Struct, frozen=True, array_like=True):
     is_final: bool
     """If not, the node only caches the sum, and its response is empty."""
     model_version: int = 0
+    published_version: int = 0
+    """If not 0, asks instead for the sum that went into this version. The response may be empty."""
 
 
 class _Header(msgspec.Struct, frozen=True, array_like=True):
