@@ -21,7 +21,7 @@ from tools.pretraining.examples import CHUNK_ROW_COUNT, draw_chunk
 
 VALIDATION_CHUNK_COUNT = 16
 LABEL_COUNT = 5
-BATCH_SIZE = 16_384
+BATCH_SIZE = 65_536
 SHIPPED_SIZE = f"{pretrained.FEATURE_COUNT}x{pretrained.BLOCK_COUNT}"
 
 
@@ -38,7 +38,7 @@ class Network(nn.Module):
             nn.init.zeros_(layer.weight)
 
     def forward(self, inputs: torch.Tensor) -> torch.Tensor:
-        with torch.autocast(inputs.device.type, torch.bfloat16):
+        with torch.autocast("cuda", torch.bfloat16, enabled=inputs.is_cuda):
             states = self.embedding(inputs).float()
             for expansion, projection in zip(self.expansions, self.projections, strict=True):
                 states = states + projection(expansion(normalize_states(states)).relu())

@@ -1,8 +1,8 @@
 """A broad random family of telemetry. It is fitted to no data set, and scores nothing.
 
 A device's load is a random sum of sources: user sessions, scheduled gatherings, aggregated traffic,
-bursts and periodic jobs. Feature columns are noisy views of the users and flows behind the load.
-Times are in rows unless a name says otherwise.
+bursts, periodic jobs and bulk transfers. Feature columns are noisy views of the users and flows
+behind the load. Times are in rows unless a name says otherwise.
 """
 
 import numpy as np
@@ -27,19 +27,20 @@ class DeviceSampler:
         self.hours = (self.first_row + np.arange(row_count)) / self.hour
         self.users, self.arrivals, self.flows = np.zeros((3, row_count))
         self.activity = self.draw_activity()
+        self.counts_partial_rows = self.is_drawn(0.45)
 
     def draw_telemetry(self) -> Telemetry:
         family = self.random.choice(["sessions", "aggregate", "host"], p=[0.42, 0.33, 0.25])
         # Each source's probability, and the typical logarithm of its share of the load.
         sources = {
-            "sessions": [(1, 0), (0.08, -2.5), (0.3, -0.5), (0.25, -2), (0.12, -2.5)],
-            "aggregate": [(0.1, -1), (1, 0), (0.25, -0.7), (0.55, -2), (0.3, -2.5)],
-            "host": [(0.3, -0.5), (0.55, -2), (0.03, -1), (1, 0), (0.5, -1.5)],
+            "sessions": [(1, 0), (0.08, -2.5), (0.3, -0.5), (0.25, -2), (0.12, -2.5), (0.08, -1.5)],
+            "aggregate": [(0.1, -1), (1, 0), (0.25, -0.7), (0.55, -2), (0.35, -2.2), (0.35, -1)],
+            "host": [(0.3, -0.5), (0.55, -2), (0.03, -1), (1, 0), (0.5, -1.5), (0.15, -1)],
         }[family]
-        methods = self.draw_sessions, self.draw_aggregate, self.draw_gatherings
+        methods = self.draw_sessions, self.draw_aggregate, self.draw_gatherings, self.draw_bursts
         load = np.zeros(self.row_count)
         for draw, (probability, log_share) in zip(
-            (*methods, self.draw_bursts, self.draw_jobs), sources, strict=True
+            (*methods, self.draw_jobs, self.draw_transfers), sources, strict=True
         ):
             while self.is_drawn(probability):
                 source = draw()
@@ -122,7 +123,10 @@ class DeviceSampler:
     def add_users(self, starts: np.ndarray, stops: np.ndarray, counts=1.0) -> None:
         # An access point lists a client for a while after its last packet.
         linger = self.draw_scale(0.01, 0.3) * self.hour * self.is_drawn(0.3)
-        self.users += self.sum_pulses(starts, stops + linger, counts)
+        span = starts, stops + linger
+        if self.counts_partial_rows:
+            span = np.floor(span[0]), np.ceil(span[1])
+        self.users += self.sum_pulses(*span, counts)
         self.arrivals += self.sum_pulses(np.floor(starts), np.floor(starts) + 1, counts)
 
     def draw_sessions(self) -> np.ndarray:
@@ -136,9 +140,22 @@ class DeviceSampler:
             offset = random.random() * self.hour * self.is_drawn(0.5)
             starts, stops = (self.align_times(t, *timetable, offset) for t in (starts, stops))
             stops = np.maximum(stops, starts + 0.3 * lengths.clip(max=self.hour))
+        if self.is_drawn(0.35):  # Users leave as the site empties, however long they have stayed.
+            declines = np.cumsum(-np.diff(np.log(self.activity), prepend=0).clip(max=0))
+            limits = np.interp(starts, np.arange(self.row_count), declines)
+            limits += random.exponential(self.draw_scale(0.3, 3), len(starts))
+            departures = np.interp(limits, declines, np.arange(self.row_count))
+            stops = np.minimum(stops, np.maximum(departures, starts) + 1)
         self.add_users(starts, stops)
+        if self.is_drawn(0.4):  # Passers-by connect, and send almost nothing.
+            arrivals = self.draw_times(
+                self.activity * self.draw_scale(0.1, 3) * len(starts) / self.row_count
+            )
+            self.add_users(arrivals, arrivals + random.exponential(0.06 * self.hour, len(arrivals)))
         rates = self.draw_factors(random.uniform(0.4, 2.8), len(starts))
         rates *= np.exp(random.uniform(-0.8, 0.6) * log_lengths)
+        if self.is_drawn(0.4) and len(rates):  # Each user's own link is limited.
+            rates /= 1 + rates / np.quantile(rates, 1 - self.draw_scale(0.003, 0.2))
         if self.is_drawn(0.45):  # Accounting records spread a session's bytes evenly.
             return self.sum_pulses(starts, stops, rates)
         transfer_counts = random.poisson(self.draw_scale(0.1, 6) * (stops - starts) / self.hour)
@@ -221,7 +238,7 @@ class DeviceSampler:
     def draw_jobs(self) -> np.ndarray:
         random = self.random
         period = self.hour * random.choice([0.25, 0.5, 1, 1, 1, 2, 4, 6, 12, 24, 24, 24, 24, 168])
-        period = self.draw_scale(2, 100) if period < 2 or self.is_drawn(0.15) else period
+        period = self.draw_scale(2, 100) if period < 2 or self.is_drawn(0.3) else period
         starts = np.arange(random.uniform(0, period), self.row_count, period)
         count = len(starts)
         jitter = random.normal(0, self.draw_scale(0.01, 1.5), count)
@@ -235,6 +252,22 @@ class DeviceSampler:
             heights *= (starts < random.uniform(0, self.row_count)) == self.is_drawn(0.5)
         self.flows += self.sum_pulses(starts, stops, np.sign(heights))
         return self.sum_pulses(starts, stops, heights)
+
+    def draw_transfers(self) -> np.ndarray:
+        """Return the load of a sender that alternates between transfers and pauses."""
+        random, length = self.random, self.draw_scale(0.7, 60)
+        means = length, length * self.draw_scale(0.1, 30)
+        count = int(2 * self.row_count / sum(means)) + 4
+        lengths = [mean * self.draw_factors(self.draw_scale(0.1, 1.6), count) for mean in means]
+        times = np.cumsum(np.column_stack(lengths)) - random.uniform(0, sum(means))
+        starts, stops = times[1:-1:2], times[2::2]
+        heights = self.draw_factors(self.draw_scale(0.03, 1), len(starts))
+        if self.is_drawn(0.5):  # The sender is active only for some hours or days.
+            activity = self.draw_noise(self.draw_scale(3, 100) * sum(means))
+            heights *= activity.take(starts.astype(int), mode="clip") > random.uniform(-1, 1.3)
+        self.flows += self.sum_pulses(starts, stops, np.sign(heights))
+        noise = self.draw_scale(0.01, 0.5) * self.draw_noise(self.draw_scale(0.3, 10))
+        return self.sum_pulses(starts, stops, heights) * np.exp(noise)
 
     def draw_uptime(self, shutdown_probability: float) -> np.ndarray:
         """Return False during outages, and while a host is switched off."""
@@ -254,6 +287,12 @@ class DeviceSampler:
         if self.is_drawn(0.25) and load.any():  # A saturated link.
             limit = np.quantile(load[load > 0], 1 - self.draw_scale(0.001, 0.2))
             load = np.minimum(load, limit) if self.is_drawn(0.3) else limit * np.tanh(load / limit)
+        if self.is_drawn(0.08):  # A collector that samples packets.
+            step = self.draw_scale(0.002, 0.3) * load.mean() + 1e-12
+            load = step * self.random.poisson(load / step)
+        if self.is_drawn(0.1):  # Polls that are interpolated to the rows.
+            share = self.random.random()
+            load = lfilter([share, 1 - share], [1], load)
         if self.is_drawn(0.06):  # An export with few digits.
             step = self.draw_scale(0.003, 0.5) * load.mean() + 1e-12
             load = np.round(load / step) * step

@@ -10,7 +10,7 @@ from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.forecasting.quantiles.statistics import Statistics
 from sparsefed.telemetry.measurements import apply_log_scale
 
-LEVELS = np.array([0.02, 0.1, 0.25, 0.5, 0.75, 0.9, 0.95, 0.98, 0.995], np.float32)
+LEVELS = np.array([20, 100, 250, 375, 500, 625, 750, 825, 900, 950, 980, 995], np.float32) / 1000
 LEVEL_LOGITS = np.log(LEVELS / (1 - LEVELS))
 OUTPUT_COUNT = 1 + 2 * len(LEVELS)
 PINBALL_WEIGHTS = 0.4 / np.sqrt(LEVELS * (1 - LEVELS)) / len(LEVELS)
