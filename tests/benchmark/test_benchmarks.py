@@ -166,6 +166,15 @@ def test_fleet_publishes_verified_versions_on_the_real_clock(capsys):
     assert result["egress_bytes_per_contact"] > result["downlink_bytes"] / result["contact_count"]
 
 
+def test_fleet_with_a_training_share_mostly_downloads(capsys):
+    options = "--device-count 900 --node-count 1 --duration-seconds 6 --contacts-per-second 40"
+    main(["bench", "fleet", "--training-share", "0.25", *options.split(), *SMALL_CLUSTER.split()])
+    result = json.loads(capsys.readouterr().out)
+    assert result["is_correct"]
+    assert result["unacknowledged_counts"]["not_selected"] >= 150  # Of 180.
+    assert result["update_count"] <= 0.3 * result["contact_count"]
+
+
 def test_fleet_that_sheds_contacts_is_not_verified(capsys, monkeypatch, tmp_path):
     # The second half of each tier, which takes no part in the versions before the measurement.
     inject_patch(monkeypatch, tmp_path, close_rounds_from_rank, 20)

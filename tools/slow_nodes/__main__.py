@@ -20,7 +20,7 @@ from pathlib import Path
 import msgspec
 
 from sparsefed.benchmark.fleet import ReplayFleet
-from sparsefed.benchmark.load import LoadOptions
+from sparsefed.benchmark.load import LoadGenerator, LoadOptions
 from sparsefed.benchmark.paced_fleet import FleetOptions
 from sparsefed.benchmark.resources import ResourceMonitor
 from sparsefed.budget.settings import Settings, get_default_daily_bytes
@@ -30,7 +30,7 @@ from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
 from tools.slow_nodes.agents import AgentPlan, ContactRecord, run_agents
 from tools.slow_nodes.faults import FAULTS, get_duration_seconds, inject_faults, separate_sites
-from tools.slow_nodes.recording import FaultTimes, MixedFleet, OverlappingLoad, Recording
+from tools.slow_nodes.recording import FaultTimes, MixedFleet, Recording
 from tools.slow_nodes.report import Report
 
 _LONGEST_ROUND_SECONDS = 20
@@ -83,7 +83,7 @@ def record_run(
     start_agents = write_plan if getattr(arguments, "remote_agents", False) else run_agents
     rate = arguments.contacts_per_second or None
     options = FleetOptions(arguments.device_count, arguments.duration_seconds, rate)
-    with OverlappingLoad(LoadOptions(4, timeout_seconds=arguments.replay_timeout_seconds)) as load:
+    with LoadGenerator(LoadOptions(4, timeout_seconds=arguments.replay_timeout_seconds)) as load:
         fleet = MixedFleet(ReplayFleet(cluster.config), load, options, ResourceMonitor(cluster))
         recording = fleet.record_rounds(arguments.agent_count, start_agents, start_faults)
     arguments.path.write_bytes(msgspec.json.encode(recording))

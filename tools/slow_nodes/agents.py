@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed import Agent, Host, Manifest, Observer
-from sparsefed.benchmark.load import Payloads, select_payload
+from sparsefed.benchmark.contacts import Payloads, select_payload
 from sparsefed.compression.codec import add_payload
 from sparsefed.device.meter import write_first_meter
 from sparsefed.device.runner import Runner

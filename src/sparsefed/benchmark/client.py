@@ -61,6 +61,8 @@ class Arrival(NamedTuple):
     """Whether the first connection is lost during the training."""
     keeps_download: bool = False
     uplink_bytes_per_second: float = math.inf
+    attempt_limit: float = math.inf
+    """After so many failed attempts, a device without a pending update gives up."""
 
 
 @dataclass
@@ -68,6 +70,10 @@ class ContactResult:
     """Both latencies include retries, but not one upload's own time on a paced uplink."""
 
     device: ReplayDevice
+    start_time: float = 0.0
+    """On the monotonic clock."""
+    is_current: bool = False
+    """Whether the device holds the narrowest slice of the version that its last check-in named."""
     acknowledged_shell_count: int = 0
     acknowledgement_seconds: float = 0.0
     check_in_seconds: float = 0.0
@@ -116,7 +122,9 @@ class ReplayContact:
         """Return once the update has a verdict, or the coordinator tells the device to wait."""
         addresses = self._endpoints.addresses
         self._start_time = self._arrival.time or time.monotonic()
-        await asyncio.sleep(self._start_time - time.monotonic())
+        self._result.start_time = self._start_time
+        if (seconds := self._start_time - time.monotonic()) > 0:
+            await asyncio.sleep(seconds)
         async with asyncio.timeout(_CONTACT_TIMEOUT_SECONDS):
             for attempt in itertools.count(random.randrange(len(addresses))):
                 try:
@@ -128,6 +136,8 @@ class ReplayContact:
                     await self._back_off(error.retry_seconds)
                 except OSError:
                     await self._back_off(0)
+                if self._result.retry_count >= self._arrival.attempt_limit and not self._pending:
+                    break
         self._result.contact_seconds = time.monotonic() - self._start_time
         return self._result
 
@@ -225,6 +235,7 @@ class ReplayContact:
                 checksums = list(device.identity.checksums)
                 checksums[part.shell] = part.checksum
                 device.identity = replace(device.identity, checksums=tuple(checksums))
+        self._result.is_current = device.shells[0].version == reply.head_version
         return reply
 
     async def _send_request(

@@ -20,7 +20,7 @@ from numpy.typing import NDArray
 
 from sparsefed.benchmark.client import ContactResult, ReplayDevice
 from sparsefed.benchmark.load import LoadGenerator, Workload
-from sparsefed.benchmark.sites import get_site_index
+from sparsefed.benchmark.sites import get_device_id, get_site_index, get_site_name
 from sparsefed.benchmark.updates import UpdateSpec
 from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings, get_default_daily_bytes
@@ -63,10 +63,6 @@ def start_cluster(
             yield cluster
 
 
-def get_device_id(index: int) -> str:
-    return f"benchmark-{index}"
-
-
 class ReplayFleet:
     """Device `i` is in tier `TIERS[i % 3]`. Several shards can drive one fleet in lockstep."""
 
@@ -81,7 +77,7 @@ class ReplayFleet:
     def enroll_devices(self, count: int) -> None:
         indices = range(len(self.devices), len(self.devices) + count)
         rows = [
-            (get_device_id(index), f"site-{get_site_index(index)}", TIERS[index % len(TIERS)])
+            (get_device_id(index), get_site_name(get_site_index(index)), TIERS[index % len(TIERS)])
             for index in indices
         ]
         self.devices += [

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import gc
 import itertools
 import math
 import resource
@@ -22,18 +23,17 @@ from sparsefed.benchmark.client import (
     ReplayContact,
     ReplayDevice,
 )
+from sparsefed.benchmark.contacts import ContactRunner, FinishedContacts, Payloads
+from sparsefed.benchmark.device_table import Rows
 from sparsefed.benchmark.trained_updates import train_payloads
 from sparsefed.benchmark.updates import UpdateSpec, compute_reference_sum, generate_payload
 from sparsefed.budget.plan import Plan
 from sparsefed.device.transport import create_ssl_context
 from sparsefed.model.manifest import Manifest
 from sparsefed.process.worker_pool import WorkerPool
-from sparsefed.protocol.messages import Assignment
+from sparsefed.protocol.messages import Identity
 
 _TRAINED_DEVICE_COUNT = 4
-
-Payloads = dict[int, list[bytes]]
-"""By shell count."""
 
 
 @dataclass(frozen=True)
@@ -67,11 +67,6 @@ class Workload:
     ) -> Endpoints:
         tls_context = create_ssl_context(self.authority_certificate)
         return Endpoints(self.addresses, tls_context, timeout_seconds, has_agent_options)
-
-
-def select_payload(payloads: Payloads, index: int, shell_count: int) -> bytes:
-    """`index` is the sum of the device's number and the update's sequence."""
-    return payloads[shell_count][index % len(payloads[shell_count])]
 
 
 class LoadGenerator:
@@ -109,7 +104,7 @@ class LoadGenerator:
         return [result for worker in workers for result in responses[worker]]
 
     def train_payloads(self, manifest: Manifest, plan: Plan) -> Payloads:
-        """Train the updates that `run_arrivals` uploads."""
+        """Train the updates for `prepare_arrivals`."""
         payloads: Payloads = {}
         for shell_count in range(1, manifest.shell_count + 1):
             series = self._pool.distribute_requests(
@@ -117,17 +112,27 @@ class LoadGenerator:
                 for device_index in range(_TRAINED_DEVICE_COUNT)
             )
             payloads[shell_count] = list(itertools.chain.from_iterable(series))
-        request = methodcaller("set_payloads", payloads)
-        self._pool.call_workers(dict.fromkeys(range(self._process_count), request))
         return payloads
 
-    def run_arrivals(self, workload: Workload, arrivals: Sequence[Arrival]) -> list[ContactResult]:
-        """Start each contact at its time, like an agent, and return when all have ended."""
-        count = self._process_count
-        responses = self._pool.call_workers(
-            {i: methodcaller("run_arrivals", workload, arrivals[i::count]) for i in range(count)}
+    def prepare_arrivals(self, workload: Workload, model: Identity, payloads: Payloads) -> None:
+        request = methodcaller("prepare_arrivals", workload, model, payloads)
+        self._pool.call_workers(dict.fromkeys(range(self._process_count), request))
+
+    def start_arrivals(self, arrivals: Rows) -> None:
+        """Have each contact start at its time, like an agent's. Return at once."""
+        count, arrivals = self._process_count, arrivals[np.argsort(arrivals["time"])]
+        self._pool.call_workers(
+            {i: methodcaller("start_arrivals", arrivals[i::count]) for i in range(count)}
         )
-        return list(itertools.chain.from_iterable(responses.values()))
+
+    def collect_arrivals(self, waits: bool = False) -> FinishedContacts:
+        """Return the contacts that have ended since the last call. With `waits`, all must end."""
+        request = methodcaller("collect_arrivals", waits)
+        responses = self._pool.call_workers(dict.fromkeys(range(self._process_count), request))
+        contacts, devices, samples = zip(*responses.values(), strict=True)
+        return FinishedContacts(
+            np.concatenate(contacts), np.concatenate(devices), list(itertools.chain(*samples))
+        )
 
     def compute_reference_sum(self, specs: Sequence[UpdateSpec], size: int) -> NDArray[np.int64]:
         # Each process returns a dense sum, which only enough values of its own repay.
@@ -149,27 +154,22 @@ class _Worker:
     def __init__(self, options: LoadOptions) -> None:
         self._options = options
         self._results: list[ContactResult] = []
-        self._payloads: Payloads = {}
 
     def handle_request(self, request: Callable[[Self], object]) -> object:
         _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
         return request(self)
 
-    def set_payloads(self, payloads: Payloads) -> None:
-        self._payloads = payloads
-
-    def run_arrivals(self, workload: Workload, arrivals: Sequence[Arrival]) -> list[ContactResult]:
+    def prepare_arrivals(self, workload: Workload, model: Identity, payloads: Payloads) -> None:
         endpoints = workload.create_endpoints(self._options.timeout_seconds, has_agent_options=True)
+        self._runner = ContactRunner(endpoints, model, payloads)
+        gc.freeze()  # A collection of the imported modules would delay contacts.
 
-        def create_contact(arrival: Arrival) -> ReplayContact:
-            def get_payload(assignment: Assignment) -> bytes:
-                index = arrival.device.number + arrival.device.sequence + 1
-                return select_payload(self._payloads, index, assignment.shell_count)
+    def start_arrivals(self, arrivals: Rows) -> None:
+        self._runner.start_contacts(arrivals)
 
-            return ReplayContact(arrival, endpoints, get_payload)
-
-        return uvloop.run(_run_contacts(map(create_contact, arrivals), len(arrivals)))
+    def collect_arrivals(self, waits: bool) -> FinishedContacts:
+        return self._runner.collect_contacts(waits)
 
     def prepare_contacts(self, workload: Workload, devices: Sequence[ReplayDevice]) -> None:
         endpoints = workload.create_endpoints(self._options.timeout_seconds)

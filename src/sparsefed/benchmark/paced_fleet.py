@@ -4,19 +4,26 @@ import math
 import sys
 import time
 from collections import Counter
-from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
 
-from sparsefed.benchmark.client import Arrival, ContactResult
+from sparsefed.benchmark.client import ContactResult
+from sparsefed.benchmark.contacts import (
+    ARRIVAL_DTYPE,
+    CONTACT_DTYPE,
+    select_payload,
+    summarize_contacts,
+)
+from sparsefed.benchmark.device_table import DeviceTable, Numbers, Rows
 from sparsefed.benchmark.fleet import ReplayFleet
-from sparsefed.benchmark.load import LoadGenerator, select_payload
+from sparsefed.benchmark.load import LoadGenerator
 from sparsefed.benchmark.resources import ResourceMonitor
-from sparsefed.benchmark.round import summarize_contacts
 from sparsefed.benchmark.sites import Sites
+from sparsefed.benchmark.traffic import Traffic
 from sparsefed.benchmark.trained_updates import sum_payloads
 from sparsefed.budget.plan import Plan
 from sparsefed.budget.planner import create_plan
@@ -25,7 +32,7 @@ from sparsefed.coordinator.models.records import Epoch
 from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.errors import InputError
 from sparsefed.operations.cluster_status import ClusterStatus
-from sparsefed.protocol.messages import Identity, Reason, ShellProgress
+from sparsefed.protocol.messages import Identity, Reason
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.units import SECONDS_PER_DAY
 
@@ -37,15 +44,8 @@ _MAXIMUM_HISTORY_ROUND_COUNT = 300
 _MAXIMUM_ROUND_SECONDS = 20.0
 _MINIMUM_ROUND_SECONDS = 2.0
 _MINIMUM_ROUND_COUNT = 3
-# Shares of a round. A gateway assigns no training in its second half, and may delay by 0.05.
-_CHECK_IN_WINDOW = (0.03, 0.44)
-# By shell count: a device without BLAS, in the planner's round of 180 s.
-_TRAINING_SHARES = (0.01, 0.026, 0.09)
-_MISSED_SLOT_SHARE = 0.1
 _MAXIMUM_SHED_SHARE = 0.02
 _BUDGET_REASONS = (Reason.CATCHING_UP, Reason.OVER_BUDGET)
-_RECONNECTING_SHARE = 0.05
-_KEPT_DOWNLOAD_COUNT = 4  # Per round.
 _VERIFIED_DOWNLOAD_COUNT = 8
 
 
@@ -55,8 +55,16 @@ class FleetOptions:
     duration_seconds: float
     contacts_per_second: float | None = None
     """The mean over whole rounds. None means the planner's normal pace."""
+    training_share: float = 1.0
+    """The share of `contacts_per_second` that trains. The other contacts only download."""
 
     def __post_init__(self) -> None:
+        if not 0 < self.training_share <= 1:
+            raise InputError(
+                f"training_share {self.training_share:g} must be above 0 and at most 1"
+            )
+        if self.training_share < 1 and self.contacts_per_second is None:
+            raise InputError("training_share needs contacts_per_second")
         maximum_rate = self.device_count / _MINIMUM_ROUND_SECONDS
         if (self.contacts_per_second or 0) > maximum_rate:
             raise InputError(
@@ -77,49 +85,45 @@ class FleetBenchmark:
         self._load = load
         self._options = options
         self._monitor = monitor
-        self._generator = np.random.default_rng(0)
-        self._sites = Sites(options.device_count, self._generator)
+        self._sites = Sites(options.device_count, np.random.default_rng(0))
+        self._table = DeviceTable(fleet.manifest, options.device_count)
         self._settings = self._choose_settings()
         self._plan = self._create_plan(self._settings)
-        self._workload = fleet.create_workload(Schedule(self._plan, 0), 0)
         self._payloads = load.train_payloads(fleet.manifest, self._plan)
+        epoch = fleet.client.request("GET", "/v1/epoch", None, Epoch)
+        workload = fleet.create_workload(Schedule(self._plan, 0), 0)
+        load.prepare_arrivals(
+            workload, Identity(epoch.model_digest, epoch.epoch_id), self._payloads
+        )
+        self._samples: list[ContactResult] = []
 
     def run_rounds(self) -> dict[str, Any]:
         """Measure the whole rounds that fit the duration, or else the start of one round."""
         self._publish_history()
-        schedule = self._start_schedule()
+        traffic, start_status = self._start_traffic()
+        schedule = traffic.schedule
         round_seconds, duration_seconds = self._plan.round_seconds, self._options.duration_seconds
         round_count = math.floor(duration_seconds / round_seconds + 1e-6)
-        # For a large fleet, computing the slots only now would delay the first round.
-        is_expected = schedule.plan.tiers == self._plan.tiers
-        slots = np.array(self._slots if is_expected else self._fleet.find_next_slots(schedule, 0))
-        results: list[ContactResult] = []
-        start_status = self._fleet.client.get_status()
-        time.sleep(max(schedule.get_check_in_time(0, rank=0) - time.time(), 0))
-        start_time, start_cpu_seconds = time.monotonic(), self._monitor.sample_processes()
+        start_time, start_cpu_seconds = time.time(), self._monitor.sample_processes()
+        end_time = schedule.origin + (round_count * round_seconds or duration_seconds)
         with self._monitor.track_peak_pss():
-            for slot in range(max(round_count, 1)):
-                if batch := self._run_round(schedule, slot, slots, start_time + duration_seconds):
-                    results += batch
-                    _print_progress(slot, batch)
-            end_time = start_time + (round_count * round_seconds or duration_seconds)
-            time.sleep(max(end_time - time.monotonic(), 0))
+            contacts = self._run_traffic(traffic, end_time)
             self._fleet.wait_until_open()
         cpu_seconds = self._monitor.measure_cpu_seconds(start_cpu_seconds)
-        seconds, total_cpu_seconds = time.monotonic() - start_time, sum(cpu_seconds.values())
+        seconds, total_cpu_seconds = time.time() - start_time, sum(cpu_seconds.values())
         status = self._fleet.client.get_status()
-        acknowledged = [result for result in results if result.acknowledged_shell_count]
-        if not acknowledged:
+        is_acknowledged = contacts["acknowledged_shell_count"] > 0
+        if not (update_count := int(is_acknowledged.sum())):
             raise InputError(
                 f"no update was acknowledged in duration_seconds {duration_seconds:g}; "
                 f"a round takes {round_seconds:g} s"
             )
-        reasons = Counter(r.reason for r in results if not r.acknowledged_shell_count)
-        shed_share = sum(map(self._is_shed, results)) / len(results)
+        reasons = Counter(contacts["reason"][~is_acknowledged].tolist())
+        shed_share = self._measure_shed_share(contacts)
         usage = {
             "coordinator_cores": total_cpu_seconds / seconds,
-            "cpu_seconds_per_contact": total_cpu_seconds / len(results),
-            "cpu_seconds_per_update": total_cpu_seconds / len(acknowledged),
+            "cpu_seconds_per_contact": total_cpu_seconds / len(contacts),
+            "cpu_seconds_per_update": total_cpu_seconds / update_count,
             "cpu_seconds_by_role": cpu_seconds,
             "node_peak_pss_bytes": self._monitor.node_peak_pss_bytes,
         }
@@ -129,25 +133,23 @@ class FleetBenchmark:
             "round_seconds": round_seconds,
             "version_count": status.version - self._first_version,
             **_check_background_work(start_status, status),
-            "contact_count": len(results),
-            "update_count": len(acknowledged),
-            "contacts_per_second": len(results) / seconds,
-            "egress_bytes_per_contact": sum(r.egress_bytes for r in results) / len(results),
+            "contact_count": len(contacts),
+            "update_count": update_count,
+            "contacts_per_second": len(contacts) / seconds,
+            "egress_bytes_per_contact": float(contacts["egress_bytes"].mean()),
             **(usage if cpu_seconds else dict.fromkeys(usage)),  # The nodes may be remote.
-            **summarize_contacts(results),
-            "unacknowledged_counts": {key.name.lower(): count for key, count in reasons.items()},
+            **summarize_contacts(contacts),
+            "unacknowledged_counts": {Reason(key).name.lower(): n for key, n in reasons.items()},
             "shed_share": shed_share,
-            "is_correct": (is_correct := self._verify_results(acknowledged)),
+            "is_correct": (is_correct := self._verify_results(contacts[is_acknowledged])),
             "verified": is_correct and shed_share <= _MAXIMUM_SHED_SHARE,
         }
 
-    def _is_shed(self, result: ContactResult) -> bool:
-        # A device that has missed its very first slot cannot make up for it.
-        is_prompt = result.check_in_seconds < self._plan.round_seconds / 2
-        is_unscheduled = result.reason is Reason.NOT_SELECTED and is_prompt
-        return not (
-            result.acknowledged_shell_count or result.reason in _BUDGET_REASONS or is_unscheduled
-        )
+    def _measure_shed_share(self, contacts: Rows) -> float:
+        is_prompt = contacts["check_in_seconds"] < self._plan.round_seconds / 2
+        is_served = (contacts["reason"] == Reason.NOT_SELECTED) & is_prompt & contacts["is_current"]
+        is_served |= np.isin(contacts["reason"], _BUDGET_REASONS)
+        return float(np.mean(~is_served & (contacts["acknowledged_shell_count"] == 0)))
 
     def _create_plan(self, settings: Settings) -> Plan:
         indices = range(self._options.device_count)
@@ -181,7 +183,7 @@ class FleetBenchmark:
             daily_bytes=math.ceil(plan.daily_bytes * factor),
             # Otherwise the leader would plan only for the devices that have checked in so far.
             round_seconds=seconds,
-            cohort_size=max(math.floor(rate * seconds), 1),
+            cohort_size=max(math.floor(options.training_share * rate * seconds), 1),
             recipe=replace(
                 recipe, shortest_round_seconds=seconds, maximum_daily_contacts=daily_contacts
             ),
@@ -193,9 +195,11 @@ class FleetBenchmark:
         status = fleet.client.get_status()
         if status.is_simulated or status.version or status.device_count:
             raise InputError("the benchmark needs a new cluster on the real clock")
-        fleet.enroll_devices(min(_HISTORY_DEVICE_COUNT, self._options.device_count))
-        # A version keeps the size that it has in `plan`.
+        self._table.enroll_devices(fleet.client, self._sites.indices[:_HISTORY_DEVICE_COUNT])
+        period = self._options.training_share * max(t.period_slots for t in plan.tiers.values())
+        # A version keeps the size that it has in `plan`, unless it stands for several.
         scale = plan.daily_bytes / MAXIMUM_DAILY_BYTES * plan.round_seconds / _HISTORY_ROUND_SECONDS
+        scale *= max(period / _MAXIMUM_HISTORY_VERSION_COUNT, 1)
         shares = tuple(scale * share for share in plan.recipe.downlink_shares)
         fleet.client.update_settings(
             recipe=replace(plan.recipe, downlink_shares=shares),
@@ -203,7 +207,6 @@ class FleetBenchmark:
             round_seconds=_HISTORY_ROUND_SECONDS,
             quorum=1,
         )
-        period = max(tier.period_slots for tier in plan.tiers.values())
         while True:
             self._run_history_rounds(min(period + 2, _MAXIMUM_HISTORY_VERSION_COUNT))
             self._first_version = fleet.publish_staged_updates()
@@ -215,110 +218,76 @@ class FleetBenchmark:
 
     def _run_history_rounds(self, last_version: float) -> None:
         fleet, schedule = self._fleet, self._fleet.read_schedule()
+        numbers = np.arange(self._table.enrolled_count)
         for _ in range(_MAXIMUM_HISTORY_ROUND_COUNT):
             status = fleet.client.get_status()
             if status.version >= last_version and status.participant_count is None:
                 return
             slot = schedule.get_slot(time.time()) + 1
-            arrival_time = _convert_to_monotonic(schedule.get_check_in_time(slot, rank=0))
-            arrivals = [Arrival(device, arrival_time) for device in fleet.devices]
-            results = self._load.run_arrivals(self._workload, arrivals)
-            fleet.update_devices(result.device for result in results)
+            arrivals = np.zeros(len(numbers), ARRIVAL_DTYPE)
+            arrivals["device"] = self._table.read_rows(numbers, 0 * numbers, np.zeros((1, 1), int))
+            arrivals["time"] = schedule.get_check_in_time(slot, rank=0)
+            arrivals["uplink_bytes_per_second"] = arrivals["attempt_limit"] = math.inf
+            self._load.start_arrivals(arrivals)
+            self._table.write_rows(self._load.collect_arrivals(waits=True).devices)
         raise TimeoutError(f"the machine is too slow for rounds of {_HISTORY_ROUND_SECONDS:g} s")
 
-    def _start_schedule(self) -> Schedule:
-        fleet = self._fleet
+    def _start_traffic(self) -> tuple[Traffic, ClusterStatus]:
+        """Enroll the fleet and start its rounds. Return their traffic, and the status before."""
+        client, table, options = self._fleet.client, self._table, self._options
         time.sleep(2 * _HISTORY_ROUND_SECONDS)  # The last short round keeps its deadline.
-        history_count = len(fleet.devices)
-        if self._options.device_count > history_count:
-            fleet.enroll_devices(self._options.device_count - history_count)
-        slots = self._slots = fleet.find_next_slots(Schedule(self._plan, 0), 0)
-        missed_counts = self._generator.geometric(1 - _MISSED_SLOT_SHARE, len(slots)) - 1
-        for index, device in list(enumerate(fleet.devices))[history_count:]:
-            period = round(self._plan.tiers[TIERS[index % len(TIERS)]].period_slots)
-            version = self._first_version + slots[index] - period + int(missed_counts[index])
-            version = min(max(version, 0), self._first_version)
-            device.shells = [ShellProgress(version)] * len(device.shells)
-        self._assign_identities()
+        start_time = time.monotonic()
+        table.enroll_devices(client, self._sites.indices[table.enrolled_count :])
+        seconds = time.monotonic() - start_time
+        print(f"enrolled {table.enrolled_count} devices in {seconds:.0f} s", file=sys.stderr)
+        checksums, status = self._read_checksums(), client.get_status()
+        download_count = None
+        if options.contacts_per_second is not None:
+            rate = (1 - options.training_share) * options.contacts_per_second
+            download_count = round(rate * self._plan.round_seconds)
         fields = {name: getattr(self._settings, name) for name in Settings.__struct_fields__}
-        control = fleet.client.update_settings(**fields)
-        return Schedule(control.plan, control.schedule_origin)
+        control = client.update_settings(**fields)
+        schedule = Schedule(control.plan, control.schedule_origin)
+        return Traffic(table, self._sites, schedule, checksums, download_count), status
 
-    def _assign_identities(self) -> None:
-        client = self._fleet.client
-        epoch = client.request("GET", "/v1/epoch", None, Epoch)
-        records = {record.version: record for record in client.list_versions()}
-        for device in self._fleet.devices:
-            checksums = tuple(
-                records[progress.version].checksums[shell] if progress.version else 0
-                for shell, progress in enumerate(device.shells)
-            )
-            device.identity = Identity(epoch.model_digest, epoch.epoch_id, checksums)
+    def _read_checksums(self) -> Numbers:
+        rows = [record.checksums for record in self._fleet.client.list_versions()]
+        return np.array([[0] * self._fleet.manifest.shell_count, *rows])
 
-    def _run_round(
-        self, schedule: Schedule, slot: int, slots: np.ndarray[Any, Any], end_time: float
-    ) -> list[ContactResult]:
-        """Run the contacts of `slot`, and update each device's next slot in `slots`."""
-        devices = self._fleet.devices
-        sites = self._sites
-        sites.advance_round()
-        due_indices = np.flatnonzero((slots <= slot) & sites.is_online).tolist()
-        indices = {devices[index].number: index for index in due_indices}
-        # The devices that an outage has held back check in at the same moment.
-        is_overdue = sites.has_returned & (slots < slot)
-        shares = np.where(is_overdue, sites.draw_shares(), self._generator.random(len(slots)))
-        arrivals = [
-            self._create_arrival(schedule, slot, index, shares.item(index), is_overdue.item(index))
-            for index in due_indices
-        ]
-        results = self._load.run_arrivals(
-            self._workload, [arrival for arrival in arrivals if arrival.time < end_time]
-        )
-        for result in results:
-            index = indices[result.device.number]
-            devices[index] = result.device
-            slots[index] = schedule.get_slot(result.device.next_check_in)
-        return results
+    def _run_traffic(self, traffic: Traffic, end_time: float) -> Rows:
+        """Return the contacts that start before `end_time`, once all have ended."""
+        batches: list[Rows] = []
 
-    def _create_arrival(
-        self, schedule: Schedule, slot: int, index: int, window_share: float, is_overdue: bool
-    ) -> Arrival:
-        device, round_seconds = self._fleet.devices[index], schedule.plan.round_seconds
-        if self._options.contacts_per_second is None and not is_overdue:
-            arrival_time = schedule.get_check_in_time(slot, device.number)
-        else:
-            first_share, last_share = _CHECK_IN_WINDOW
-            share = first_share + window_share * (last_share - first_share)
-            arrival_time = schedule.get_slot_start(slot) + share * round_seconds
-        training_share = _TRAINING_SHARES[len(device.shells) - 1] * self._generator.uniform(0.5, 2)
-        return Arrival(
-            device,
-            _convert_to_monotonic(arrival_time),
-            training_share * round_seconds,
-            reconnects=self._generator.random() < _RECONNECTING_SHARE,
-            keeps_download=self._generator.random() < _KEPT_DOWNLOAD_COUNT / self._plan.cohort_size,
-            uplink_bytes_per_second=self._sites.uplink_bytes_per_second.item(index),
-        )
+        def collect_contacts(wait_until: float, waits_for_all: bool = False) -> None:
+            time.sleep(max(wait_until - time.time(), 0))
+            finished = self._load.collect_arrivals(waits_for_all)
+            traffic.record_contacts(finished)
+            self._samples += finished.samples
+            if len(finished.contacts):
+                _print_progress(len(batches), finished.contacts)
+                batches.append(finished.contacts)
 
-    def _verify_results(self, acknowledged: Sequence[ContactResult]) -> bool:
+        for slot in range(traffic.schedule.get_first_slot_from(end_time)):
+            collect_contacts(traffic.schedule.get_slot_start(slot))
+            arrivals = traffic.create_round(slot)
+            self._load.start_arrivals(arrivals[arrivals["time"] < end_time])
+        collect_contacts(end_time, waits_for_all=True)
+        return np.concatenate([np.zeros(0, CONTACT_DTYPE), *batches])
+
+    def _verify_results(self, acknowledged: Rows) -> bool:
         """Return whether every version has exactly its updates, and sampled downloads are right."""
         fleet = self._fleet
         versions = range(self._first_version, fleet.publish_staged_updates())
-        is_verified = all(result.base_version in versions for result in acknowledged)
+        is_verified = bool(np.isin(acknowledged["base_version"], versions).all())
         for version in versions:
-            results = [result for result in acknowledged if result.base_version == version]
-            payloads = Counter(
-                select_payload(
-                    self._payloads, r.device.number + r.device.sequence, r.acknowledged_shell_count
-                )
-                for r in results
-            )
+            rows = acknowledged[acknowledged["base_version"] == version]
+            indices = (rows["number"] + rows["sequence"]).tolist()
+            shell_counts = rows["acknowledged_shell_count"].tolist()
+            payloads = Counter(map(partial(select_payload, self._payloads), indices, shell_counts))
             total = sum_payloads(payloads, fleet.manifest.parameter_count)
-            shell_counts = [result.acknowledged_shell_count for result in results]
             is_verified &= fleet.verify_sum(version + 1, total, shell_counts)
-        sampled = [result for result in acknowledged if result.download]
-        step = len(sampled) // _VERIFIED_DOWNLOAD_COUNT + 1
-        return is_verified and all(map(fleet.verify_download, sampled[::step]))
+        step = len(self._samples) // _VERIFIED_DOWNLOAD_COUNT + 1
+        return is_verified and all(map(fleet.verify_download, self._samples[::step]))
 
 
 def _check_background_work(start: ClusterStatus, end: ClusterStatus) -> dict[str, bool | None]:
@@ -337,11 +306,7 @@ def _check_background_work(start: ClusterStatus, end: ClusterStatus) -> dict[str
     return results
 
 
-def _print_progress(slot: int, results: Sequence[ContactResult]) -> None:
-    figures = summarize_contacts(results)
+def _print_progress(slot: int, contacts: Rows) -> None:
+    figures = summarize_contacts(contacts)
     latencies = [f"{name} {value:.2f}" for name, value in figures.items() if "_p" in name]
-    print(f"round {slot}: contact_count {len(results)}", *latencies, sep=", ", file=sys.stderr)
-
-
-def _convert_to_monotonic(unix_time: float) -> float:
-    return unix_time - time.time() + time.monotonic()
+    print(f"round {slot}: contact_count {len(contacts)}", *latencies, sep=", ", file=sys.stderr)

@@ -10,12 +10,12 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any, Literal
 
-import numpy as np
 import xxhash
 from msgspec.structs import replace
 
 from sparsefed.benchmark import first_version
 from sparsefed.benchmark.client import ContactResult, ReplayDevice
+from sparsefed.benchmark.contacts import encode_contacts, summarize_contacts
 from sparsefed.benchmark.fleet import ReplayFleet
 from sparsefed.benchmark.load import LoadGenerator
 from sparsefed.benchmark.resources import ResourceMonitor
@@ -142,7 +142,7 @@ class RoundBenchmark:
             "updates_per_second": len(cohort) / (end_time - self._start_time),
             "round_seconds": end_time - self._start_time,
             "publish_seconds": end_time - seal_time,
-            **summarize_contacts(results),
+            **summarize_contacts(encode_contacts(results)),
             **usage,
             "verified": (
                 all(result.acknowledged_shell_count for result in results)
@@ -217,21 +217,3 @@ class RoundBenchmark:
         return all(
             result.download_digest == digests[len(result.device.shells) - 1] for result in results
         )
-
-
-def summarize_contacts(results: Sequence[ContactResult]) -> dict[str, float]:
-    check_in_latencies = [result.check_in_seconds for result in results]
-    latencies = [
-        result.acknowledgement_seconds for result in results if result.acknowledged_shell_count
-    ] or [0.0]
-    return {
-        "check_in_p50_seconds": float(np.percentile(check_in_latencies, 50)),
-        "check_in_p99_seconds": float(np.percentile(check_in_latencies, 99)),
-        "acknowledgement_p50_seconds": float(np.percentile(latencies, 50)),
-        "acknowledgement_p99_seconds": float(np.percentile(latencies, 99)),
-        "acknowledgement_maximum_seconds": max(latencies),
-        "contact_p99_seconds": float(np.percentile([r.contact_seconds for r in results], 99)),
-        "retry_count": sum(result.retry_count for result in results),
-        "uplink_bytes": sum(result.uplink_bytes for result in results),
-        "downlink_bytes": sum(result.downlink_bytes for result in results),
-    }

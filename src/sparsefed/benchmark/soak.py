@@ -8,9 +8,10 @@ from typing import Any
 import numpy as np
 
 from sparsefed.benchmark.client import ContactResult
-from sparsefed.benchmark.fleet import ReplayFleet, get_device_id
+from sparsefed.benchmark.fleet import ReplayFleet
 from sparsefed.benchmark.load import LoadGenerator
 from sparsefed.benchmark.resources import ResourceMonitor
+from sparsefed.benchmark.sites import get_device_id
 from sparsefed.coordinator.state.scheduler import Schedule
 
 _OFFLINE_SHARE = 0.15

@@ -94,6 +94,7 @@ def _add_fleet_arguments(parser: argparse.ArgumentParser) -> None:
     _add_common_arguments(parser)
     _add_number(parser, "--duration-seconds", 1440, "measure the whole rounds that fit this time")
     _add_number(parser, "--contacts-per-second", None, "the mean rate (default: the planner's)")
+    _add_number(parser, "--training-share", 1, "the share of --contacts-per-second that trains")
     _add_attach_argument(parser, "the real clock")
 
 
@@ -170,7 +171,10 @@ def _create_round_options(arguments: argparse.Namespace) -> RoundOptions:
 
 def _run_fleet(arguments: argparse.Namespace) -> int:
     options = FleetOptions(
-        arguments.device_count, arguments.duration_seconds, arguments.contacts_per_second
+        arguments.device_count,
+        arguments.duration_seconds,
+        arguments.contacts_per_second,
+        arguments.training_share,
     )
     load_options = LoadOptions(arguments.process_count, timeout_seconds=_AGENT_TIMEOUT_SECONDS)
     with (

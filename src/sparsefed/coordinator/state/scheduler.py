@@ -55,10 +55,14 @@ class Schedule:
     def is_scheduled(self, tier: int, rank: int, slot: int) -> bool:
         return self.find_next_slot(tier, rank, slot) == slot
 
+    def get_ring_positions(self, tier: int, slot: int) -> range:
+        """Return the ranks that `slot` selects, before they wrap around the ring."""
+        return range(self._get_ring_position(tier, slot), self._get_ring_position(tier, slot + 1))
+
     def count_cohort(self, slot: int) -> int:
         """Return the number of devices that `slot` selects."""
         return sum(
-            self._get_ring_position(tier, slot + 1) - self._get_ring_position(tier, slot)
+            len(self.get_ring_positions(tier, slot))
             for tier, tier_plan in self.plan.tiers.items()
             if tier_plan.device_count
         )

@@ -1,0 +1,143 @@
+"""Decides which devices of a generated fleet contact the cluster in each round, and when."""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from sparsefed.benchmark.contacts import ARRIVAL_DTYPE, FinishedContacts
+from sparsefed.benchmark.device_table import DeviceTable, Numbers, Rows
+from sparsefed.benchmark.sites import Sites
+from sparsefed.coordinator.state.scheduler import Schedule
+from sparsefed.protocol.tiers import TIERS
+
+# Shares of a round. A gateway assigns no training in its second half, and may delay by 0.05.
+_CHECK_IN_WINDOW = (0.03, 0.44)
+_DOWNLOAD_WINDOW = (0.03, 1.0)
+# By shell count: a device without BLAS, in the planner's round of 180 s.
+_TRAINING_SHARES = np.array([0.01, 0.026, 0.09])
+_MISSED_SLOT_SHARE = 0.1
+_RECONNECTING_SHARE = 0.05
+_KEPT_DOWNLOAD_COUNT = 4  # Per round.
+_CANDIDATE_FACTOR = 2
+_UNSCHEDULED_SLOT = np.iinfo(np.int32).max
+_BUSY_SLOT = -1
+
+
+class Traffic:
+    """Devices follow the schedule and their replies. Further ones download, to reach a rate."""
+
+    def __init__(
+        self,
+        table: DeviceTable,
+        sites: Sites,
+        schedule: Schedule,
+        checksums: Numbers,
+        download_count: int | None,
+    ) -> None:
+        """`checksums[version, shell]` covers the versions at which devices start.
+
+        `download_count` is the number of contacts without training in each round. None: devices
+        only follow the schedule, and keep to its check-in times.
+        """
+        self.schedule = schedule
+        self._table, self._sites = table, sites
+        self._checksums, self._download_count = checksums, download_count
+        self._generator = np.random.default_rng(1)
+        self._slots = np.full(table.enrolled_count, _UNSCHEDULED_SLOT, np.int32)
+        """When each device is due. A device gets its first slot only two rounds before it."""
+        self._is_reserved = np.zeros(table.enrolled_count, bool)
+        self._scheduled_slot_count = 0
+        self._download_cursor = table.enrolled_count // 2
+
+    def reserve_devices(self, numbers: Numbers) -> None:
+        """Give these devices no contact until `record_contacts` has seen one."""
+        self._slots[numbers], self._is_reserved[numbers] = _BUSY_SLOT, True
+
+    def list_scheduled_devices(self, slot: int) -> Numbers:
+        ranges = [self.schedule.get_ring_positions(tier, slot) for tier in TIERS]
+        return np.concatenate(
+            [
+                np.arange(item.start, item.stop) % count * len(TIERS) + index
+                for index, (tier, item) in enumerate(zip(TIERS, ranges, strict=True))
+                if (count := self.schedule.plan.tiers[tier].device_count)
+            ]
+        )
+
+    def create_round(self, slot: int) -> Rows:
+        """Return the arrivals of `slot`."""
+        sites, slots = self._sites, self._slots
+        sites.advance_round()
+        for later_slot in range(self._scheduled_slot_count, slot + 2):
+            numbers = self.list_scheduled_devices(later_slot)
+            slots[numbers[slots[numbers] == _UNSCHEDULED_SLOT]] = later_slot
+        self._scheduled_slot_count = slot + 2
+        numbers = np.flatnonzero((slots <= slot) & (slots != _BUSY_SLOT))
+        numbers = numbers[sites.is_online[sites.indices[numbers]]]
+        # The devices that an outage has held back check in at the same moment.
+        is_overdue = sites.has_returned[sites.indices[numbers]] & (slots[numbers] < slot)
+        site_shares = sites.draw_shares()[sites.indices[numbers]]
+        shares = np.where(is_overdue, site_shares, self._generator.random(len(numbers)))
+        times = self._compute_times(slot, _CHECK_IN_WINDOW, shares)
+        if self._download_count is None:
+            regular = numbers[~is_overdue].tolist()
+            times[~is_overdue] = [self.schedule.get_check_in_time(slot, n) for n in regular]
+        downloads = self._select_downloads(slot)
+        shares = self._generator.random(len(downloads))
+        times = np.concatenate([times, self._compute_times(slot, _DOWNLOAD_WINDOW, shares)])
+        numbers = np.concatenate([numbers, downloads])
+        return self.create_arrivals(numbers, times, self._draw_versions(slot, numbers))
+
+    def create_arrivals(
+        self, numbers: Numbers, times: NDArray[np.float64], versions: Numbers
+    ) -> Rows:
+        """A device without an earlier contact starts at `versions[i]`."""
+        count, generator = len(numbers), self._generator
+        self._slots[numbers] = _BUSY_SLOT
+        arrivals = np.zeros(count, ARRIVAL_DTYPE)
+        arrivals["device"] = self._table.read_rows(numbers, versions, self._checksums)
+        arrivals["time"], arrivals["attempt_limit"] = times, math.inf
+        shares = _TRAINING_SHARES[arrivals["device"]["state"]["shell_count"] - 1]
+        shares = shares * generator.uniform(0.5, 2, count)
+        arrivals["training_seconds"] = shares * self.schedule.plan.round_seconds
+        arrivals["reconnects"] = generator.random(count) < _RECONNECTING_SHARE
+        arrivals["keeps_download"] = generator.random(count) * count < _KEPT_DOWNLOAD_COUNT
+        site_indices = self._sites.indices[numbers]
+        arrivals["uplink_bytes_per_second"] = self._sites.uplink_bytes_per_second[site_indices]
+        return arrivals
+
+    def record_contacts(self, finished: FinishedContacts) -> None:
+        self._table.write_rows(finished.devices)
+        answered = finished.contacts[finished.contacts["next_check_in"] > 0]
+        seconds = answered["next_check_in"] - self.schedule.origin
+        self._slots[answered["number"]] = seconds // self.schedule.plan.round_seconds
+
+    def _compute_times(
+        self, slot: int, window: tuple[float, float], shares: NDArray[np.float64]
+    ) -> NDArray[np.float64]:
+        shares = window[0] + shares * (window[1] - window[0])
+        return self.schedule.get_slot_start(slot) + shares * self.schedule.plan.round_seconds
+
+    def _select_downloads(self, slot: int) -> Numbers:
+        """Return the next online devices in a ring, except for those that are about to be due."""
+        count, fleet_size = self._download_count or 0, len(self._slots)
+        offsets = np.arange(min(_CANDIDATE_FACTOR * count, fleet_size))
+        numbers = (self._download_cursor + offsets) % fleet_size
+        is_free = (self._slots[numbers] > slot + 1) & ~self._is_reserved[numbers]
+        numbers = numbers[is_free & self._sites.is_online[self._sites.indices[numbers]]][:count]
+        self._download_cursor += len(offsets)
+        if 0 < count == len(numbers):
+            self._download_cursor = numbers.item(-1) + 1
+        return numbers
+
+    def _draw_versions(self, slot: int, numbers: Numbers) -> Numbers:
+        """Return the version of each device's last contact before the run, as far as it exists."""
+        plan, last_version = self.schedule.plan, len(self._checksums) - 1
+        periods = np.array([plan.tiers[tier].period_slots for tier in TIERS])
+        periods *= plan.cohort_size / (plan.cohort_size + (self._download_count or 0))
+        missed_counts = self._generator.geometric(1 - _MISSED_SLOT_SHARE, len(numbers)) - 1
+        ages = periods[numbers % len(TIERS)] - slot - missed_counts
+        # A history that is shorter than a period has larger versions.
+        ages /= max(periods.max() / max(last_version, 1), 1)
+        versions: Numbers = last_version - ages.round().astype(np.int64).clip(0, last_version)
+        return versions
