@@ -29,7 +29,6 @@ from sparsefed.forecasting.candidates import (
     GUARD_ROW_COUNT,
     CandidateInputs,
     GuardInputs,
-    gather_branch_inputs,
     gather_guard_inputs,
     measure_local_errors,
 )
@@ -39,7 +38,7 @@ from sparsefed.forecasting.forecast_inputs import ForecastInputs
 from sparsefed.forecasting.guard import GUARD_INTERVAL_ROW_COUNT, ErrorStatistics
 from sparsefed.forecasting.quantiles.branch import BranchInputs
 from sparsefed.forecasting.quantiles.distribution import Distribution
-from sparsefed.forecasting.quantiles.statistics import TargetScales
+from sparsefed.forecasting.quantiles.statistics import list_statistics
 from sparsefed.forecasting.refit_rows import (
     compute_period,
     get_epoch_index,
@@ -182,15 +181,13 @@ class Block:
         if self.fits.mixture is None:
             confidence = self._get_error_statistics().confidence
             self.fits.mixture = fit_scale_mixture(self._config, self._fitted_target, confidence)
-        candidates, branches = [], []
-        for scale in self.fits.mixture.scales:
-            candidates.append(
-                CandidateInputs.from_series(self._get_series(scale, int(rows.min())), rows)
-            )
-            if has_branch and self._config.design.has_quantile_branch:
-                branches.append(
-                    gather_branch_inputs(self._get_series(scale, int(rows.min())), rows)
-                )
+        scales, branches = self.fits.mixture.scales, []
+        if has_branch and self._config.design.has_quantile_branch:
+            branches = self._gather_branch_inputs(rows, scales)
+        candidates = [
+            CandidateInputs.from_series(self._get_series(scale, int(rows.min())), rows)
+            for scale in scales
+        ]
         series = self._get_series(self._scale)
         # Each limit clips, so together they clip to what they make of the two infinities.
         lowest, highest = limit_forecasts(np.array([[-np.inf], [np.inf]]), self._target, rows)
@@ -207,12 +204,8 @@ class Block:
 
     def predict_distribution(self, rows: Rows, inputs: ForecastInputs | None) -> Distribution:
         """Return the pretrained distribution, which needs no fit. `inputs` add the due jobs."""
-        if inputs and inputs.branches:
-            branch = inputs.branches[-1]
-        else:
-            scales = TargetScales(self._scale, compute_target_scale(self._fitted_target))
-            horizon_steps = self._config.horizon_steps
-            branch = BranchInputs.from_telemetry(self.telemetry, rows, horizon_steps, scales)
+        branches = inputs.branches if inputs else []
+        branch = (branches or self._gather_branch_inputs(rows, [self._scale]))[-1]
         bounds = limit_forecasts(np.array([[-np.inf], [np.inf]]), self._target, rows)
         bounds = self._limit_to_recorded_range(bounds).astype(np.float64)
         distribution = branch.create_distribution(bounds)
@@ -285,6 +278,18 @@ class Block:
     @cached_property
     def upper_forecaster(self) -> UpperForecaster:
         return UpperForecaster(self._target, self._config.horizon_steps, self.first_row + 1)
+
+    def _gather_branch_inputs(self, rows: Rows, scales: Sequence[float]) -> list[BranchInputs]:
+        own_scale, horizon_steps = (
+            compute_target_scale(self._fitted_target),
+            self._config.horizon_steps,
+        )
+        return [
+            BranchInputs.from_statistics(statistics, len(self.telemetry.columns))
+            for statistics in list_statistics(
+                self.telemetry, rows, horizon_steps, scales, own_scale
+            )
+        ]
 
     def _get_series(self, scale: float, first_input_row: int | None = None) -> Series:
         """Return a series with the networks' inputs from `first_input_row` on, if that is given."""

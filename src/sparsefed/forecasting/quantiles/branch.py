@@ -34,9 +34,15 @@ class BranchInputs:
     def from_telemetry(
         cls, telemetry: Telemetry, rows: Rows, horizon_steps: int, target_scales: TargetScales
     ) -> "BranchInputs":
-        statistics = compute_statistics(telemetry, rows, horizon_steps, target_scales)
+        return cls.from_statistics(
+            compute_statistics(telemetry, rows, horizon_steps, target_scales),
+            len(telemetry.columns),
+        )
+
+    @classmethod
+    def from_statistics(cls, statistics: Statistics, column_count: int) -> "BranchInputs":
         outputs, features = apply_pretrained_network(statistics.inputs)
-        distinct_inputs = statistics.inputs[list_distinct_inputs(len(telemetry.columns))]
+        distinct_inputs = statistics.inputs[list_distinct_inputs(column_count)]
         return cls(replace(statistics, inputs=np.vstack([features, distinct_inputs])), outputs)
 
     def select_rows(self, indices: slice | Rows) -> "BranchInputs":
