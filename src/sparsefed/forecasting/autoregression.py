@@ -1,7 +1,7 @@
 """The device's own linear forecast of the target's change, which the shared network corrects."""
 
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import pairwise, starmap
 from typing import NamedTuple
 
 import numpy as np
@@ -84,11 +84,17 @@ class Regression:
         )
 
     def predict_sequentially(
-        self, signals: Signals, regressors: Floats, fit: RegressionFit, weights: Floats
+        self,
+        signals: Signals,
+        regressors: Floats,
+        fit: RegressionFit,
+        weights: Floats,
+        known_changes: Floats,
     ) -> Floats:
         """Return the changes from the newest rows, each from a fit to all outcomes up to its row.
 
         `fit` has the rows before those of `regressors`. `weights` is 0 for a row without outcome.
+        The result starts with `known_changes`, which an earlier call has returned.
         """
         horizon, row_count = signals.horizon_steps, len(weights)
         indices = np.flatnonzero(weights)
@@ -96,15 +102,19 @@ class Regression:
         scales, outputs = np.zeros((2, row_count))
         scales[indices], outputs[indices] = self._create_examples(signals, rows, weights[indices])
         gram, changes = fit.gram.astype(np.float64), fit.coefficients @ regressors
-        for start in range(0, row_count - horizon, _CHUNK_ROW_COUNT):
-            chunk = slice(start, min(start + _CHUNK_ROW_COUNT, row_count - horizon))
+        changes[: len(known_changes)], known_count = known_changes, len(known_changes) - horizon
+        stop = row_count - horizon
+        starts = [0] * (known_count > 0) + [*range(max(known_count, 0), stop, _CHUNK_ROW_COUNT)]
+        for chunk in starmap(slice, pairwise([*starts, stop])):
             origins = slice(chunk.start + horizon, chunk.stop + horizon)
             design = np.vstack([regressors[:, chunk], outputs[chunk]]) * scales[chunk]
-            changes[origins] = fit.penalty_shares @ [
-                _predict_chunk(gram, penalty, design, regressors[:, origins])
-                for penalty in self.penalties
-            ]
-            gram += design @ design.T
+            if chunk.start >= known_count:
+                changes[origins] = fit.penalty_shares @ [
+                    _predict_chunk(gram, penalty, design, regressors[:, origins])
+                    for penalty in self.penalties
+                ]
+            if chunk.stop < stop:
+                gram += design @ design.T
         return changes
 
     def _create_examples(
@@ -119,11 +129,13 @@ class Regression:
         return np.sqrt(weights) / volatilities, np.clip(changes, -limits, limits)
 
     def add_changes(self, signals: Signals, changes: Floats) -> Floats:
+        """Return the forecasts from all rows, also those that `signals` omits."""
+        target: Floats = signals.features.all_columns[0]
         if not self.is_robust:
-            return signals.target + changes
+            return target + changes
         # Coefficients from an idle period must not be extrapolated to a busy one.
         limit = signals.variability.largest_change
-        forecasts = signals.target + np.clip(changes, -limit, limit)
+        forecasts: Floats = target + changes.clip(-limit, limit)
         return np.maximum(forecasts, signals.floors, out=forecasts)
 
 
@@ -137,8 +149,9 @@ def _predict_chunk(
     """
     inputs, identity = design[:-1], np.eye(design.shape[1])
     matrix = gram[:-1, :-1] + penalty * np.eye(len(inputs))
-    solutions = np.linalg.solve(matrix, np.c_[inputs, gram[:-1, -1]])
+    solutions = np.linalg.solve(matrix, np.column_stack([inputs, gram[:-1, -1]]))
     gains, coefficients = solutions[:, :-1].T, solutions[:, -1]
     factor = np.linalg.cholesky(gains @ inputs + identity)
-    terms = np.linalg.solve(factor, np.c_[gains @ queries, design[-1] - coefficients @ inputs])
+    errors = design[-1] - coefficients @ inputs
+    terms = np.linalg.solve(factor, np.column_stack([gains @ queries, errors]))
     return np.asarray(coefficients @ queries + terms[:, -1] @ np.triu(terms[:, :-1]))

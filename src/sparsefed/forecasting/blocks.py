@@ -71,8 +71,6 @@ from sparsefed.forecasting.upper_forecast import (
 from sparsefed.telemetry.measurements import Telemetry, list_origin_rows
 from sparsefed.units import SECONDS_PER_DAY
 
-_INPUT_MARGIN_ROW_COUNT = 32  # A flagger reads a few rows before the block.
-
 
 @dataclass(frozen=True)
 class History:
@@ -87,9 +85,10 @@ class History:
 
 @dataclass
 class BlockFits:
-    """What a block has fitted to its first rows, which `key` identifies."""
+    """What a block has fitted to its first rows, which `key` identifies, and to `later_values`."""
 
     key: object = None
+    later_values: Floats = field(default_factory=lambda: np.empty((0, 0), np.float32))
     regressions: dict[float, Fit] = field(default_factory=dict)
     errors: ErrorStatistics | None = None
     mixture: ScaleMixture | None = None
@@ -126,7 +125,9 @@ class Block:
         )
         self.has_fit = len(self._fitted_rows) >= MINIMUM_TRAINING_ROW_COUNT
         """Without it, the forecast is persistence, and there is no guard or classifier."""
-        self.fits = BlockFits(self.compute_key(self.first_row))
+        self.fits = BlockFits(
+            self.compute_key(self.first_row), telemetry.values[fitted_row_count:].copy()
+        )
         self._series: dict[float, Series] = {}
         self._examples: Examples | None = None
 
@@ -137,8 +138,19 @@ class Block:
 
     def adopt_fits(self, fits: BlockFits) -> None:
         """Use the `fits` of an earlier block, if that had the same first rows."""
-        if fits.key == self.fits.key:
-            self.fits = fits
+        if fits.key != self.fits.key:
+            return
+        # The cleaning, or a further sample, may have changed a later row.
+        values, count = (
+            self.fits.later_values,
+            min(len(fits.later_values), len(self.fits.later_values)),
+        )
+        is_equal = values[:count].view(np.int32) == fits.later_values[:count].view(np.int32)
+        start = self.first_row + 1 + int(np.logical_and.accumulate(is_equal.all(axis=1)).sum())
+        regressions = {scale: fit.forget_rows(start) for scale, fit in fits.regressions.items()}
+        if fits.flagger:
+            fits.flagger.forget_rows(start)
+        self.fits = replace(fits, later_values=values, regressions=regressions)
 
     def release_series(self) -> None:
         self._series, self._examples = {}, None
@@ -257,7 +269,9 @@ class Block:
         flagger, first_row = self.fits.flagger, min(self.first_row, int(rows.min()))
         if not (flagger and flagger.classifier is classifier and flagger.first_row == first_row):
             flagger = SurgeFlagger(classifier, false_alarms_per_day, first_row)
-        examples = self._get_examples(classifier.margin, flagger.first_input_row)
+        examples = self._get_examples(
+            classifier.margin, min(flagger.first_input_row, len(self._target) - 1)
+        )
         surges = flagger.flag_rows(network, examples, rows)
         if first_row == self.first_row and not self._keeps_series:
             self.fits.flagger = flagger
@@ -293,17 +307,21 @@ class Block:
 
     def _get_series(self, scale: float, first_input_row: int | None = None) -> Series:
         """Return a series with the networks' inputs from `first_input_row` on, if that is given."""
-        first_row = max(self.first_row - _INPUT_MARGIN_ROW_COUNT, 0) * (not self._keeps_series)
-        first_row = first_row if first_input_row is None else min(first_input_row, first_row)
-        if scale not in self._series or self._series[scale].first_input_row > first_row:
+        needs_all_inputs = first_input_row is not None and first_input_row < self.first_row
+        if scale not in self._series or (needs_all_inputs and self._series[scale].input_offset):
             if not self._keeps_series:
                 self.release_series()
-            self._series[scale] = self._create_series(scale, first_row)
+            self._series[scale] = self._create_series(scale, needs_all_inputs or self._keeps_series)
         return self._series[scale]
 
-    def _create_series(self, scale: float, first_input_row: int) -> Series:
+    def _create_series(self, scale: float, needs_all_inputs: bool) -> Series:
         design, fits = replace(self._config.design, target_scale=scale), self.fits.regressions
-        arguments = self._config.horizon_steps, self.first_row + 1, fits.get(scale), first_input_row
+        arguments = (
+            self._config.horizon_steps,
+            self.first_row + 1,
+            fits.get(scale),
+            needs_all_inputs,
+        )
         series, fits[scale] = create_updated_series(design, self.telemetry, *arguments)
         return series
 
@@ -315,11 +333,17 @@ class Block:
 
     def _get_examples(self, margin: float, first_input_row: int) -> Examples:
         series = self._get_series(self._scale, first_input_row)
-        if self._examples is None or self._examples.margin != margin:
-            self._examples = None
-            examples = create_examples(series, margin)
-            self._examples = replace(examples, labelled_rows=self._labelled_rows)
-        return self._examples
+        first_input_row *= not self._keeps_series
+        examples = self._examples
+        if (
+            examples is None
+            or examples.margin != margin
+            or examples.first_input_row > first_input_row
+        ):
+            examples = self._examples = None
+            examples = create_examples(series, margin, first_input_row)
+            examples = self._examples = replace(examples, labelled_rows=self._labelled_rows)
+        return examples
 
     def _limit_to_recorded_range(self, values: Values, factor: float = PEAK_FACTOR) -> Values:
         return limit_to_recorded_range(values, self.telemetry, self._config.target_column, factor)

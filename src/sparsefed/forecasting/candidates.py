@@ -37,7 +37,7 @@ class CandidateInputs:
     local_candidates: Floats
     """The standardized forecasts of persistence and the regression."""
     network_terms: Floats
-    """The base, the scale and the floor of the model's forecast."""
+    """The base, the scale and the floor of the model's forecast. Without a model, the floor."""
     windows: Floats  # [channel, position, row]
     context: Floats
 
@@ -45,10 +45,10 @@ class CandidateInputs:
     def from_series(cls, series: Series, rows: Rows, has_model: bool = True) -> "CandidateInputs":
         floors, inputs = series.floors[rows], series.cold_start or series
         local = np.maximum([series.latest_values[rows], series.linear_forecasts[rows]], floors)
-        terms = np.array([inputs.bases[rows], inputs.scales[rows], floors])
         if not has_model:
-            return cls(series.scaling, local, terms, local[:0], local[:0])
-        batch = gather_batch(inputs, rows)
+            return cls(series.scaling, local, floors[None], local[:0], local[:0])
+        batch, indices = gather_batch(inputs, rows), rows - inputs.input_offset
+        terms = np.array([inputs.bases[indices], inputs.scales[indices], floors])
         windows = batch.windows.reshape(len(batch.windows), -1, len(rows))
         return cls(series.scaling, local, terms, windows, batch.context)
 

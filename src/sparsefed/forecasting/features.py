@@ -43,7 +43,7 @@ class Scaling:
 
 @dataclass(frozen=True)
 class Features:
-    """Arrays whose last axis is the row."""
+    """Arrays whose last axis is the row. They can omit the oldest rows."""
 
     columns: Floats
     """Log-scaled and standardized. A missing value repeats the previous one."""
@@ -53,6 +53,8 @@ class Features:
     """The target's past mean at the forecast's time of day, and at its time of week."""
     clock_phases: Floats
     """The sine and cosine of the forecast's time of day, and of its minute of the hour."""
+    all_columns: Floats
+    """`columns` with the omitted rows."""
 
 
 def mask_plateaus(target: NDArray[np.floating]) -> NDArray[np.floating]:
@@ -60,8 +62,11 @@ def mask_plateaus(target: NDArray[np.floating]) -> NDArray[np.floating]:
 
     A first closure, a saturated day or a frozen reading is one observation, not hundreds.
     """
-    masked, observed_count = target.copy(), np.count_nonzero(~np.isnan(target))
-    bounds = np.flatnonzero(np.r_[True, target[1:] != target[:-1], True])
+    masked, is_repeat = target.copy(), target[1:] == target[:-1]
+    if np.count_nonzero(is_repeat) < _PLATEAU_ROW_COUNT - 1:
+        return masked
+    observed_count = np.count_nonzero(~np.isnan(target))
+    bounds = np.flatnonzero(np.concatenate([[True], ~is_repeat, [True]]))
     lengths, is_idle = np.diff(bounds), target[bounds[:-1][: len(target)]] == 0
     for index in np.flatnonzero((lengths >= _PLATEAU_ROW_COUNT) & (lengths < observed_count / 4)):
         if (lengths[is_idle == is_idle[index]] - 1).sum() < 2 * lengths[index] - 2:
@@ -98,19 +103,23 @@ def fit_scaling(telemetry: Telemetry, target_scale: float | None = None) -> Scal
     return Scaling(units, means, deviations, default_scale)
 
 
-def compute_features(telemetry: Telemetry, scaling: Scaling, horizon_steps: int) -> Features:
-    """Return the features of `telemetry`, whose first column is the target."""
+def compute_features(
+    telemetry: Telemetry, scaling: Scaling, horizon_steps: int, first_row: int = 0
+) -> Features:
+    """Return the features from `first_row` on. The first column of `telemetry` is the target."""
     logs = apply_log_scale(np.ascontiguousarray(telemetry.values.T), scaling.units)
-    standardized = (logs - scaling.means) / scaling.deviations
-    observed = np.isfinite(standardized[0])
-    columns = np.array([fill_forward(column) for column in standardized])
-    np.clip(columns[1:], -INPUT_LIMIT, INPUT_LIMIT, out=columns[1:])
+    columns = (logs - scaling.means) / scaling.deviations
+    observed = np.isfinite(columns[0])
+    for column in columns:
+        column[:] = fill_forward(column)
+    columns[1:].clip(-INPUT_LIMIT, INPUT_LIMIT, out=columns[1:])
     rows_per_day = SECONDS_PER_DAY / telemetry.interval_seconds
     return Features(
-        columns=columns,
-        observed=observed,
-        seasonal_means=_compute_seasonal_means(columns[0], observed, rows_per_day, horizon_steps),
-        clock_phases=_compute_clock_phases(telemetry, horizon_steps),
+        columns[:, first_row:],
+        observed[first_row:],
+        _compute_seasonal_means(columns[0], observed, rows_per_day, horizon_steps, first_row),
+        _compute_clock_phases(telemetry, horizon_steps, first_row),
+        columns,
     )
 
 
@@ -125,8 +134,8 @@ def fill_forward(column: Floats) -> Floats:
 
 def stack_arrays(arrays: Iterable[Floats], row_count: int, dtype: str = "float32") -> Floats:
     """Return `np.vstack(arrays)` in half of its memory: each array is freed once it is copied."""
-    vectors = (vector for array in arrays for vector in np.atleast_2d(array))
-    stacked: Floats = np.fromiter(vectors, f"({row_count},){dtype}")
+    vectors = (vector for array in arrays for vector in (array if array.ndim > 1 else [array]))
+    stacked: Floats = np.fromiter(vectors, np.dtype((dtype, (row_count,))))
     return stacked
 
 
@@ -142,7 +151,11 @@ def _compute_masked_means(values: Floats, mask: NDArray[np.bool_]) -> Floats:
 
 
 def _compute_seasonal_means(
-    target: Floats, observed: NDArray[np.bool_], rows_per_day: float, horizon_steps: int
+    target: Floats,
+    observed: NDArray[np.bool_],
+    rows_per_day: float,
+    horizon_steps: int,
+    first_row: int,
 ) -> Floats:
     """Return the daily and the weekly mean.
 
@@ -156,15 +169,17 @@ def _compute_seasonal_means(
         for multiple in range(1, lag_count + 1):
             lag = round(multiple * period) - horizon_steps
             if 0 <= lag < len(target):
-                totals[:, lag:] += observations[:, : len(target) - lag]
+                start = max(first_row, lag)
+                totals[:, start - first_row :] += observations[:, start - lag : len(target) - lag]
         mean: Floats = totals[0] / totals[1]
         return mean
 
-    daily = compute_mean(np.zeros_like(target), rows_per_day, DAILY_LAG_COUNT)
+    daily = compute_mean(np.zeros_like(target[first_row:]), rows_per_day, DAILY_LAG_COUNT)
     return np.array([daily, compute_mean(daily, 7 * rows_per_day, WEEKLY_LAG_COUNT)])
 
 
-def _compute_clock_phases(telemetry: Telemetry, horizon_steps: int) -> Floats:
-    days = (telemetry.timestamps + horizon_steps * telemetry.interval_seconds) / SECONDS_PER_DAY
+def _compute_clock_phases(telemetry: Telemetry, horizon_steps: int, first_row: int) -> Floats:
+    times = telemetry.timestamps[first_row:] + horizon_steps * telemetry.interval_seconds
+    days = times / SECONDS_PER_DAY
     angles = (2 * np.pi * (days - np.floor(days))).astype(np.float32)
     return np.array([np.sin(angles), np.cos(angles), np.sin(24 * angles), np.cos(24 * angles)])

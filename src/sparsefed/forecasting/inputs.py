@@ -10,7 +10,6 @@ import numpy as np
 from sparsefed.forecasting.features import Floats
 from sparsefed.forecasting.rolling import (
     compute_changes,
-    compute_order_statistics,
     compute_rolling_means,
 )
 from sparsefed.forecasting.signals import Signals
@@ -106,7 +105,7 @@ def _generate_level_distances(signals: Signals, forecasts: Floats) -> Iterator[F
     yield from signals.patterns
     yield from signals.schedule_effects
     signals.release_patterns()
-    yield signals.mask_long_term(compute_order_statistics(target, 72) - target)
+    yield signals.mask_long_term(signals.compute_order_distances(72))
     yield signals.mask_long_term(seasonal_means - target)
     yield signals.mask_long_term(2 * compute_changes(seasonal_means[0], signals.horizon_steps))
     yield 2 * (forecasts - target)

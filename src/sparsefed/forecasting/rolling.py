@@ -1,13 +1,19 @@
-"""Causal statistics over the last axis: the result for a row uses no later row."""
+"""Causal statistics over the last axis: the result for a row uses no later row.
+
+A function with `newest_count` returns only the results for that many rows, and reads only what
+those need.
+"""
 
 import math
+from collections.abc import Iterator
 
 import numpy as np
-from numpy.lib.stride_tricks import sliding_window_view
+from numpy.lib.stride_tricks import as_strided
 
 from sparsefed.forecasting.features import Floats
 
 _SORT_CHUNK_ROW_COUNT = 256  # Bounds the memory of the sorted windows.
+_DELAYED_CELL_COUNT = 30_000  # The same for `generate_delayed_rows`.
 
 
 def compute_changes(values: Floats, lag: int) -> Floats:
@@ -17,14 +23,16 @@ def compute_changes(values: Floats, lag: int) -> Floats:
     return changes
 
 
-def compute_rolling_means(values: Floats, row_count: int) -> Floats:
+def compute_rolling_means(values: Floats, row_count: int, newest_count: int = 0) -> Floats:
     """Return the mean of the last `row_count` rows, or of as many as exist."""
-    sums = np.cumsum(values, axis=-1, dtype=np.float64)
-    means = np.empty_like(values)
+    if newest_count:
+        values = values[..., -newest_count - row_count :]
+    sums, means = np.add.accumulate(values, -1, np.float64), np.empty_like(values)
     first_sums = sums[..., :row_count]
-    means[..., :row_count] = first_sums / np.arange(1, first_sums.shape[-1] + 1)
+    if not 0 < newest_count <= values.shape[-1] - row_count:
+        means[..., :row_count] = first_sums / np.arange(1.0, first_sums.shape[-1] + 1)
     means[..., row_count:] = (sums[..., row_count:] - sums[..., :-row_count]) * (1 / row_count)
-    return means
+    return means[..., -newest_count:]
 
 
 def compute_rolling_minima(values: Floats, row_count: int) -> Floats:
@@ -37,30 +45,54 @@ def compute_rolling_minima(values: Floats, row_count: int) -> Floats:
     return minima
 
 
-def compute_order_statistics(values: Floats, row_count: int) -> Floats:
-    """Return the minimum, median and maximum of the last `row_count` rows of one series."""
-    padded = np.concatenate([np.full(row_count - 1, values[0]), values])
-    windows = sliding_window_view(padded, row_count)
-    statistics = np.empty((3, len(values)), np.float32)
-    for start in range(0, len(values), _SORT_CHUNK_ROW_COUNT):
+def compute_order_statistics(values: Floats, row_count: int, first_row: int = 0) -> Floats:
+    """Return the minimum, median and maximum of the last `row_count` rows of one series.
+
+    They are 0 before `first_row`.
+    """
+    padded = np.concatenate([values[:1].repeat(row_count - 1), values])
+    windows = as_strided(padded, (len(values), row_count), 2 * padded.strides, writeable=False)
+    statistics = np.zeros((3, len(values)), np.float32)
+    for start in range(first_row, len(values), _SORT_CHUNK_ROW_COUNT):
         chunk = slice(start, start + _SORT_CHUNK_ROW_COUNT)
         statistics[:, chunk] = np.sort(windows[chunk])[:, [0, row_count // 2, -1]].T
     return statistics
 
 
-def compute_periodic_means(values: Floats, period: float, period_count: int, lead: int) -> Floats:
+def compute_periodic_means(
+    values: Floats, period: float, period_count: int, lead: int, newest_count: int = 0
+) -> Floats:
     """Return the mean at the phase `lead` rows ahead, over the newest `period_count` periods.
 
     Rows before the first count as zero.
     """
-    totals, row_count = np.zeros_like(values), values.shape[-1]
+    means = np.empty_like(values[..., -newest_count:])
     first_multiple = max(math.ceil(lead / period), 1)
-    for multiple in range(first_multiple, first_multiple + period_count):
-        lag = round(multiple * period) - lead
-        if lag < row_count:
-            totals[..., lag:] += values[..., : row_count - lag]
-    totals /= period_count
-    return totals
+    lags = [round(x * period) - lead for x in range(first_multiple, first_multiple + period_count)]
+    for part, past in generate_delayed_rows(values, lags, means.shape[-1], fill_value=0):
+        np.add.reduce(past, -2, out=means[..., part])
+    means /= period_count
+    return means
+
+
+def generate_delayed_rows(
+    values: Floats, lags: list[int], newest_count: int, fill_value: float = np.nan
+) -> Iterator[tuple[slice, Floats]]:
+    """Yield parts of the newest rows, each with its values `[..., lag, row]` at `lags`."""
+    *shape, row_count = values.shape
+    lags = [lag for lag in lags if lag < row_count]
+    longest_lag = max(lags, default=0)
+    if (missing_count := newest_count + longest_lag - row_count) > 0:
+        padding = np.full((*shape, missing_count), fill_value, np.float32)
+        values = np.concatenate([padding, values], -1)
+    values = values[..., -newest_count - longest_lag :]
+    strides = (*values.strides, values.strides[-1])
+    windows = as_strided(values, (*shape, longest_lag + 1, newest_count), strides, writeable=False)
+    indices = longest_lag - np.array(lags, np.intp)
+    part_length = _DELAYED_CELL_COUNT // (len(lags) * math.prod(shape) + 1) + 1
+    for start in range(0, newest_count, part_length):
+        part = slice(start, start + part_length)
+        yield part, windows[..., indices, part]
 
 
 def compute_phase_sums(values: Floats, period: int, lead: int) -> Floats:
@@ -69,5 +101,5 @@ def compute_phase_sums(values: Floats, period: int, lead: int) -> Floats:
     padded = np.zeros((*values.shape[:-1], -(-(lag + row_count) // period), period), np.float32)
     sums = padded.reshape(*values.shape[:-1], -1)
     sums[..., lag : lag + row_count] = values
-    np.cumsum(padded, axis=-2, out=padded)
+    np.add.accumulate(padded, -2, out=padded)
     return sums[..., :row_count]

@@ -1,5 +1,6 @@
 """The network's inputs and training targets, and the local statistics that produce them."""
 
+import math
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
@@ -30,7 +31,7 @@ from sparsefed.forecasting.signals import (
     fit_variability,
 )
 from sparsefed.telemetry.measurements import Telemetry, list_origin_rows
-from sparsefed.units import SECONDS_PER_DAY
+from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
 
 MINIMUM_TRAINING_ROW_COUNT = 16
 COLD_START_ROW_COUNT = 288
@@ -77,8 +78,8 @@ class Series:
     rows_per_day: float
     cold_start: "Series | None" = None
     """What the forecasting network reads instead, while the device has a short history."""
-    first_input_row: int = 0
-    """An earlier origin row has no inputs for the networks."""
+    input_offset: int = 0
+    """The number of oldest rows that `channels`, `context`, `bases` and `scales` omit."""
 
 
 @dataclass(frozen=True)
@@ -129,8 +130,17 @@ class Fit(NamedTuple):
     regression: RegressionFit
     last_row: int
     """The newest origin row in the fit, whose weight is 1."""
+    later_row: int
+    """The first origin row whose outcome is after the fitted rows."""
     change_share: float
     """Below 1 in a cold start: a regression on a few hours of rows is worse than persistence."""
+    later_changes: Floats = np.empty(0, np.float32)
+    """The predicted changes so far, from `later_row` on."""
+    phase_totals: Floats | None = None
+
+    def forget_rows(self, start: int) -> "Fit":
+        """Return the fit without what it has learned from the row `start` on."""
+        return self._replace(later_changes=self.later_changes[: max(start - self.later_row, 0)])
 
 
 def create_blank_series(design: Design, column_count: int) -> Series:
@@ -166,54 +176,47 @@ def create_updated_series(
     horizon_steps: int,
     row_count: int,
     fit: Fit | None,
-    first_input_row: int = 0,
+    needs_all_inputs: bool = True,
 ) -> tuple[Series, Fit]:
     """Return the series with a fit to the first `row_count` rows, which later outcomes update.
 
-    The result for a later row depends on no row after it. With `fit`, which is that of an earlier
-    call, the networks' inputs may start only at `first_input_row`.
+    The result for a row depends on no row after it. `fit` is the result of an earlier call, and
+    saves time. With it and without `needs_all_inputs`, the networks' inputs are only
+    valid from the last fitted row on.
     """
-    regression, start, offset = design.regression, row_count - horizon_steps, 0
     if fit is None:
         fit, signals, regressors = _fit_rows(design, telemetry, horizon_steps, row_count)
-        newest = signals
     else:
-        scaling, variability = fit.statistics.scaling, fit.statistics.variability
-        newest = signals = create_signals(telemetry, horizon_steps, scaling, variability)
-        if not fit.statistics.is_cold:
-            offset = max(min(first_input_row, start) - SHORT_TERM_ROW_COUNT - 2 * horizon_steps, 0)
-        if offset:
-            newest = signals.select_newest_rows(offset)
-        regressors = regression.compute_regressors(newest)
-    regressors = regressors[:, start - offset :].copy()  # The series needs the others' memory.
+        first_row = 0 if needs_all_inputs else fit.later_row
+        fit, signals = _resume_signals(telemetry, horizon_steps, fit, first_row)
+        regressors = design.regression.compute_regressors(signals)
+    start = fit.later_row
+    # The series needs the memory of the other rows.
+    regressors = regressors[:, start - telemetry.row_count :].copy()
     indices = list_origin_rows(telemetry.values[start:, 0], horizon_steps)
     weights = np.zeros(regressors.shape[1], np.float32)
     weights[indices] = compute_row_weights(indices + start - fit.last_row, signals.rows_per_day)
-    new_changes = regression.predict_sequentially(newest, regressors, fit.regression, weights)
-    changes = np.concatenate([fit.regression.fold_changes[:start], new_changes])
-    if offset == 0:
-        return _predict_series(design, telemetry, signals, changes, fit), fit
-    target, floors = signals.target, signals.floors
-    forecasts = regression.add_changes(signals, changes)
-    del signals
-    series = _assemble_series(design, telemetry, newest, forecasts[offset:], needs_cold_start=False)
-    return replace(
-        series,
-        channels=_prepend_missing_rows(series.channels, offset),
-        context=_prepend_missing_rows(series.context, offset),
-        bases=_prepend_missing_rows(series.bases, offset),
-        scales=_prepend_missing_rows(series.scales, offset),
-        latest_values=target,
-        linear_forecasts=forecasts,
-        floors=floors,
-        first_input_row=first_input_row,
-    ), fit
+    later_changes = design.regression.predict_sequentially(
+        signals, regressors, fit.regression, weights, fit.later_changes
+    )
+    changes = np.concatenate([fit.regression.fold_changes[:start], later_changes])
+    series = _predict_series(design, telemetry, signals, changes, fit)
+    return series, fit._replace(later_changes=later_changes)
 
 
-def _prepend_missing_rows(values: Floats, row_count: int) -> Floats:
-    padded = np.full((*values.shape[:-1], row_count + values.shape[-1]), np.nan, np.float32)
-    padded[..., row_count:] = values
-    return padded
+def _resume_signals(
+    telemetry: Telemetry, horizon_steps: int, fit: Fit, first_row: int
+) -> tuple[Fit, Signals]:
+    """Return signals that are valid from `first_row` on, and `fit` with the sums that they need."""
+    arguments = telemetry, horizon_steps, fit.statistics.scaling, fit.statistics.variability
+    rows_per_hour = math.ceil(SECONDS_PER_HOUR / telemetry.interval_seconds)
+    first_index = max(SHORT_TERM_ROW_COUNT + 2 * horizon_steps, rows_per_hour)
+    if fit.statistics.is_cold or first_row <= first_index:
+        return fit, create_signals(*arguments)
+    if fit.phase_totals is None:
+        fit = fit._replace(phase_totals=create_signals(*arguments).sum_moments(first_row))
+    signals = create_signals(*arguments, first_row - first_index)
+    return fit, replace(signals, first_index=first_index, phase_totals=fit.phase_totals)
 
 
 def create_series(
@@ -256,7 +259,11 @@ def _fit_rows(
     is_cold = design.has_cold_start and len(rows) < COLD_START_ROW_COUNT
     share = len(rows) / COLD_START_ROW_COUNT if is_cold else 1.0
     statistics = LocalStatistics(scaling, variability, share * fit.coefficients, is_cold)
-    return Fit(statistics, fit, int(rows[-1]), share), signals, regressors
+    return (
+        Fit(statistics, fit, int(rows[-1]), row_count - horizon_steps, share),
+        signals,
+        regressors,
+    )
 
 
 def _predict_series(
@@ -273,8 +280,9 @@ def create_signals(
     horizon_steps: int,
     scaling: Scaling,
     variability: Variability | None = None,
+    first_row: int = 0,
 ) -> Signals:
-    features = compute_features(telemetry, scaling, horizon_steps)
+    features = compute_features(telemetry, scaling, horizon_steps, first_row)
     variability = variability or fit_variability(features.columns, horizon_steps)
     rows_per_day = SECONDS_PER_DAY / telemetry.interval_seconds
     return Signals(features, scaling, variability, horizon_steps, rows_per_day)
@@ -291,12 +299,12 @@ def _assemble_series(
     design: Design,
     telemetry: Telemetry,
     signals: Signals,
-    forecasts: Floats,
+    all_forecasts: Floats,
     needs_cold_start: bool,
 ) -> Series:
     target, scales = signals.target, design.compute_scales(signals)
-
-    distance_count = 0
+    offset, distance_count = len(all_forecasts) - len(target), 0
+    forecasts = all_forecasts[offset:]
 
     def generate_inputs(groups: Sequence[InputGroup]) -> Iterator[Floats]:
         return (values for group in groups for values in group(signals, forecasts, scales))
@@ -309,15 +317,15 @@ def _assemble_series(
 
     def stack_inputs(arrays: Iterable[Floats]) -> Floats:
         stacked = stack_arrays(arrays, len(target))
-        return np.clip(stacked, -INPUT_LIMIT, INPUT_LIMIT, out=stacked)
+        return stacked.clip(-INPUT_LIMIT, INPUT_LIMIT, out=stacked)
 
     context = stack_inputs(chain(generate_distances(), generate_inputs(design.condition_groups)))
     return Series(
         design=design,
         channels=stack_inputs(generate_inputs(design.channel_groups)),
         context=context,
-        latest_values=target,
-        linear_forecasts=forecasts,
+        latest_values=signals.features.all_columns[0],
+        linear_forecasts=all_forecasts,
         bases=target + design.regression_share * (forecasts - target),
         scales=scales,
         floors=signals.floors,
@@ -327,6 +335,7 @@ def _assemble_series(
         horizon_steps=signals.horizon_steps,
         rows_per_day=signals.rows_per_day,
         cold_start=_assemble_cold_series(design, telemetry, signals) if needs_cold_start else None,
+        input_offset=offset,
     )
 
 

@@ -6,8 +6,9 @@ Constant factors bring each signal near the same variance.
 
 import math
 from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import cached_property
+from itertools import pairwise
 
 import numpy as np
 
@@ -17,7 +18,6 @@ from sparsefed.forecasting.features import (
     Floats,
     Scaling,
     compute_floors,
-    stack_arrays,
 )
 from sparsefed.forecasting.rolling import (
     compute_changes,
@@ -39,16 +39,9 @@ _PRECURSOR_LIMIT = 8.0
 _MINIMUM_CHANGE_DEVIATION = 0.05
 _MINIMUM_VOLATILITY = 1e-3
 _RECENT_ROW_COUNT = 36
-_LONG_TERM_SIGNALS = (
-    "floors",
-    "periodic_patterns",
-    "schedule_effects",
-    "usual_feature_changes",
-    "daily_volatilities",
-    "minute_volatilities",
-)
+_EFFECT_CELL_COUNT = 12_000  # Bounds the memory of the temporary arrays of `schedule_effects`.
 SHORT_TERM_ROW_COUNT = 400
-"""With the horizon twice, the most rows that any other signal or input of the network reads."""
+"""With the horizon twice, the most rows that a signal or an input reads of `Features.columns`."""
 
 
 @dataclass(frozen=True)
@@ -92,6 +85,10 @@ class Signals:
     rows_per_day: float
     is_cold: bool = False
     """Whether to use only what a device knows after a few hours."""
+    first_index: int = 0
+    """If `features` omit the oldest rows, the signals are only right from this index on."""
+    phase_totals: Floats | None = None
+    """In that case, `sum_moments` of the rows before it."""
 
     def mask_long_term(self, values: Floats) -> Floats:
         """Return `values`, which need days of history, or zeros in a cold start."""
@@ -101,18 +98,6 @@ class Signals:
         """Free the largest cached groups, after their last use."""
         for name in ("patterns", "periodic_patterns", "schedule_effects"):
             vars(self).pop(name, None)
-
-    def select_newest_rows(self, start: int) -> "Signals":
-        """Return the rows from `start` on. After the first short-term rows, they are the same."""
-        arrays = (values[..., start:] for values in vars(self.features).values())
-        newest = replace(self, features=Features(*arrays))
-        for name in _LONG_TERM_SIGNALS:
-            values = getattr(self, name)
-            is_list = isinstance(values, list)
-            vars(newest)[name] = (
-                [x[..., start:] for x in values] if is_list else values[..., start:]
-            )
-        return newest
 
     @property
     def target(self) -> Floats:
@@ -125,14 +110,18 @@ class Signals:
 
     @cached_property
     def floors(self) -> Floats:
-        return compute_floors(
-            self.target, -self.scaling.means[0, 0] / self.scaling.deviations[0, 0]
-        )
+        """Of all rows, like `all_changes`."""
+        zero = -self.scaling.means[0, 0] / self.scaling.deviations[0, 0]
+        return compute_floors(self.features.all_columns[0], zero)
+
+    @cached_property
+    def all_changes(self) -> Floats:
+        """The errors of persistence, at the rows of their outcomes."""
+        return compute_changes(self.features.all_columns[0], self.horizon_steps)
 
     @cached_property
     def squared_changes(self) -> Floats:
-        """The squared errors of persistence, at the rows of their outcomes."""
-        return np.square(compute_changes(self.target, self.horizon_steps))
+        return np.square(self.all_changes[-len(self.target) :])
 
     @cached_property
     def local_volatilities(self) -> Floats:
@@ -142,37 +131,45 @@ class Signals:
     @cached_property
     def daily_volatilities(self) -> Floats:
         row_count = max(round(self.rows_per_day), 1)
-        return np.sqrt(compute_rolling_means(self.squared_changes, row_count))
+        return np.sqrt(
+            compute_rolling_means(np.square(self.all_changes), row_count, len(self.target))
+        )
 
     @cached_property
     def minute_volatilities(self) -> Floats:
         """Of the forecast's minute of the hour, relative to that of all minutes."""
-        squares, hour = self.squared_changes, self.rows_per_hour
+        squares, hour, newest = (
+            np.square(self.all_changes),
+            self.rows_per_hour,
+            np.s_[-len(self.target) :],
+        )
         prior = 10 * self.variability.volatility**2
-        sums = compute_phase_sums(squares, hour, self.horizon_steps)
-        return np.sqrt((sums + prior) / (np.cumsum(squares) / hour + prior))
+        sums = compute_phase_sums(squares, hour, self.horizon_steps)[newest]
+        return np.asarray(np.sqrt((sums + prior) / (squares.cumsum()[newest] / hour + prior)))
 
     @cached_property
     def patterns(self) -> list[Floats]:
         """Recent extremes and medians, and the periodic patterns."""
-        extremes = (compute_order_statistics(self.target, count) - self.target for count in (6, 24))
-        return [*extremes, *self.periodic_patterns]
+        return [*map(self.compute_order_distances, (6, 24)), *self.periodic_patterns]
+
+    def compute_order_distances(self, row_count: int) -> Floats:
+        return compute_order_statistics(self.target, row_count, self.first_index) - self.target
 
     @cached_property
     def periodic_patterns(self) -> list[Floats]:
         """What followed this minute and this time of day."""
-        target, horizon = self.target, self.horizon_steps
-        hour = self.rows_per_hour
+        horizon, hour, row_count = self.horizon_steps, self.rows_per_hour, len(self.target)
+        target = self._select_newest_days(_DAY_COUNT + 1)[0]
         anomalies = target - compute_rolling_means(target, 2 * hour)
         hourly_changes = compute_changes(compute_rolling_means(target, hour), hour)
         periodic = [
             *(
-                2 * compute_periodic_means(anomalies, hour, count, lead)
+                compute_periodic_means(anomalies, hour, count, lead, row_count)
                 for count, lead in ((6, horizon), (24, horizon), (24, 0))
             ),
-            2 * compute_periodic_means(hourly_changes, self.rows_per_day, _DAY_COUNT, hour),
+            compute_periodic_means(hourly_changes, self.rows_per_day, _DAY_COUNT, hour, row_count),
         ]
-        return [*map(self.mask_long_term, periodic)]
+        return [self.mask_long_term(2 * values) for values in periodic]
 
     @cached_property
     def schedule_effects(self) -> list[Floats]:
@@ -180,45 +177,73 @@ class Signals:
 
         Meetings, lectures and scheduled jobs start and end at fixed minutes.
         """
-        columns, horizon, hour = self.features.columns, self.horizon_steps, self.rows_per_hour
-        changes = compute_changes(self.target, horizon)
-
-        def normalize_distances(distances: Floats) -> Floats:
-            scaled: Floats = distances / self.variability.change_deviations[: len(distances)]
-            return np.clip(scaled, -_PRECURSOR_LIMIT, _PRECURSOR_LIMIT, out=scaled)
-
-        def compute_effects(precursors: Floats) -> Floats:
-            return stack_arrays(map(compute_column_effects, precursors), len(changes))
-
-        def compute_column_effects(precursors: Floats) -> Floats:
-            earlier = precursors - compute_changes(precursors, horizon)
-            moments = np.array([earlier * changes, np.square(earlier)])
-            covariances, variances = np.cumsum(moments, axis=-1)
+        horizon, hour, row_count = self.horizon_steps, self.rows_per_hour, len(self.target)
+        precursors, rises = self._compute_precursors()
+        for part, moments in self._generate_moments(precursors):
+            if self.phase_totals is not None:  # One hour of totals replaces all earlier rows.
+                moments[..., : self.first_index] = 0
+                moments[..., self.first_index - hour : self.first_index] = self.phase_totals[
+                    :, part
+                ]
+            # In float32, the sums would depend on that replacement.
+            covariances, variances = np.add.accumulate(moments, -1, np.float64).astype(np.float32)
             overall_slopes = covariances / (variances + _PRIOR_HOUR_COUNT)
             covariances, variances = compute_phase_sums(moments, hour, horizon)
             slopes = (covariances - overall_slopes * variances) / (variances + _PRIOR_HOUR_COUNT)
-            return self.mask_long_term(3 * slopes * precursors)
-
-        rises = [
-            normalize_distances(columns - compute_rolling_minima(columns, row_count))
-            for row_count in (6, 24)
-        ]
-        hour_counts = np.arange(len(changes), dtype=np.float32) / hour + _PRIOR_HOUR_COUNT
-        usual_changes = np.divide(5 * compute_phase_sums(changes, hour, horizon), hour_counts)
+            precursors[part] *= 3 * slopes
+        stop = len(self.all_changes)
+        hour_counts = np.arange(stop - row_count, stop, dtype=np.float32) / hour + _PRIOR_HOUR_COUNT
+        sums = compute_phase_sums(self.all_changes, hour, horizon)[-row_count:]
         return [
-            self.mask_long_term(usual_changes),
-            np.multiply(self.variability.volatility / 2, rises[0][1:]),
-            compute_effects(normalize_distances(columns - compute_rolling_means(columns, 6))),
-            *(compute_effects(values - compute_rolling_means(values, 288)) for values in rises),
+            self.mask_long_term(np.divide(5 * sums, hour_counts)),
+            np.multiply(self.variability.volatility / 2, rises),
+            self.mask_long_term(precursors),
         ]
+
+    def sum_moments(self, stop: int) -> Floats:
+        """Return the sums of `schedule_effects` before the row `stop`, by phase of the hour."""
+        hour, precursors = self.rows_per_hour, self._compute_precursors()[0]
+        totals = np.empty((2, len(precursors), hour), np.float32)
+        for part, moments in self._generate_moments(precursors):
+            totals[:, part] = compute_phase_sums(moments[..., :stop], hour, 0)[..., -hour:]
+        return totals
 
     @cached_property
     def usual_feature_changes(self) -> Floats:
         """Each feature's mean change over the horizon, from this time on earlier days."""
-        horizon = self.horizon_steps
-        changes = compute_changes(self.features.columns[1:], horizon)
+        horizon, day, row_count = self.horizon_steps, self.rows_per_day, len(self.target)
+        changes = compute_changes(self._select_newest_days(_DAY_COUNT + 1)[1:], horizon)
         changes *= 2 / math.sqrt(horizon) / self.variability.change_deviations[1:]
-        return compute_periodic_means(changes, self.rows_per_day, _DAY_COUNT, horizon)
+        return compute_periodic_means(changes, day, _DAY_COUNT, horizon, row_count)
+
+    def _select_newest_days(self, day_count: int) -> Floats:
+        """Return `Features.columns` with at least `day_count` days before them."""
+        row_count = math.ceil(day_count * self.rows_per_day) + self.horizon_steps + len(self.target)
+        return self.features.all_columns[:, -row_count:]
+
+    def _compute_precursors(self) -> tuple[Floats, Floats]:
+        """Return three precursors of each column, and the recent rises of the feature columns."""
+        columns, deviations = self.features.columns, self.variability.change_deviations
+        levels = [compute_rolling_means(columns, 6)]
+        levels += [compute_rolling_minima(columns, row_count) for row_count in (6, 24)]
+        precursors = np.array(levels)
+        del levels
+        np.subtract(columns, precursors, out=precursors)
+        precursors /= deviations
+        precursors.clip(-_PRECURSOR_LIMIT, _PRECURSOR_LIMIT, out=precursors)
+        rises = precursors[1, 1:].copy()
+        for values in precursors[1:]:
+            values -= compute_rolling_means(values, 288)
+        return precursors.reshape(-1, len(self.target)), rises
+
+    def _generate_moments(self, precursors: Floats) -> Iterator[tuple[slice, Floats]]:
+        """Yield parts of `precursors`, with their products with the next change and themselves."""
+        changes = self.all_changes[-len(self.target) :]
+        count = max(_EFFECT_CELL_COUNT // len(changes), 1)
+        for start in range(0, len(precursors), count):
+            values = precursors[start : start + count]
+            earlier = values - compute_changes(values, self.horizon_steps)
+            yield slice(start, start + count), np.array([earlier * changes, np.square(earlier)])
 
 
 def compute_lag_regressors(signals: Signals) -> Iterator[Floats]:
@@ -246,9 +271,9 @@ def _compute_lagged_means(series: Floats, lag_bounds: tuple[int, ...]) -> list[F
     """Return the mean over each range of adjacent `lag_bounds`. Earlier rows count as zero."""
     padding, row_count = lag_bounds[-1], series.shape[1]
     sums = np.zeros((len(series), padding + row_count))  # float32 would depend on the first row.
-    np.cumsum(series, axis=1, dtype=np.float64, out=sums[:, padding:])
+    np.add.accumulate(series, 1, np.float64, out=sums[:, padding:])
     lagged = [sums[:, padding - lag : padding - lag + row_count] for lag in lag_bounds]
     return [
-        np.divide(lagged[index] - lagged[index + 1], length, dtype=np.float32)
-        for index, length in enumerate(np.diff(lag_bounds))
+        np.divide(lagged[index] - lagged[index + 1], stop - start, dtype=np.float32)
+        for index, (start, stop) in enumerate(pairwise(lag_bounds))
     ]

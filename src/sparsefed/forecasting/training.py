@@ -32,7 +32,8 @@ TrainingStep = tuple[Batch, Floats, Floats]
 
 
 def gather_batch(series: Series, origin_rows: Rows) -> Batch:
-    return Batch(gather_windows(series.channels, origin_rows), series.context[:, origin_rows])
+    indices = origin_rows - series.input_offset
+    return Batch(gather_windows(series.channels, indices), series.context[:, indices])
 
 
 def compute_noise_deviations(input_noise: float) -> tuple[float, float]:

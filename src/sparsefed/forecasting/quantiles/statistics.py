@@ -59,7 +59,8 @@ class _RunningSums:
         """Return the mean of the last `counts` values at each of `rows`, or of as many as exist."""
         starts = np.maximum(rows + 1 - counts, 0)
         stops = np.maximum(rows + 1, starts)  # With the shape of `starts`.
-        return (self._sums.take(stops, -1) - self._sums.take(starts, -1)) / (stops - starts)
+        sums = self._sums.take(stops, -1) - self._sums.take(starts, -1)
+        return np.asarray(sums / (stops - starts))
 
 
 class LogTarget:

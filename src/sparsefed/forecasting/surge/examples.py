@@ -16,6 +16,7 @@ from sparsefed.forecasting.rolling import (
     compute_changes,
     compute_periodic_means,
     compute_rolling_means,
+    generate_delayed_rows,
 )
 from sparsefed.forecasting.series import Series, list_fitted_rows
 from sparsefed.forecasting.surge.onsets import (
@@ -37,11 +38,12 @@ _NEGATIVE_ANOMALY_GAIN = 0.4  # Most of them only follow a burst that has raised
 _DISTANCE_GAIN = 0.4  # At their full scale, the distances overfit a small fleet.
 _LOAD_LIMIT = 1e4
 _DAY_COUNT = 14
+_SHORT_TERM_ROW_COUNT = 144  # The most rows that `_generate_load_inputs` or a window reads.
 
 
 @dataclass(frozen=True)
 class Examples:
-    """A series, and arrays whose last axis is its origin row."""
+    """A series, and arrays whose last axis is its origin row. The inputs can omit the oldest."""
 
     series: Series
     margin: float
@@ -50,6 +52,8 @@ class Examples:
     is_onset: Mask
     labelled_rows: Rows
     """The origin rows whose outcome is known."""
+    first_input_row: int = 0
+    """An earlier origin row has no valid inputs."""
 
     @property
     def recent_rows(self) -> Rows:
@@ -58,20 +62,24 @@ class Examples:
     def gather_inputs(self, rows: Rows, anomaly_gain: float = _ANOMALY_GAIN) -> Floats:
         """Return `inputs[input, sample]`: the onset inputs, the forecast's context and a window."""
         series, lags, gain = self.series, _CHANGE_WINDOW_LAGS, 1.0
-        context = series.context.take(rows, axis=1)
+        context = series.context.take(rows - series.input_offset, axis=1)
         if series.design.has_surge_anomalies:
             context[: series.distance_count] *= _DISTANCE_GAIN
             lags, gain = _ANOMALY_WINDOW_LAGS, anomaly_gain
         else:
             context = context[series.distance_count :]
+        rows = rows - (len(self.is_onset) - self.onset_inputs.shape[1])
         window_rows = rows - np.arange(lags[-1])[:, None]
         windows = self.window_channels.take(window_rows, axis=1, mode="clip")
         pooling = np.repeat(np.diag(gain / np.diff(lags)), np.diff(lags), axis=1).astype(np.float32)
         return np.vstack([self.onset_inputs.take(rows, axis=1), context, *(pooling @ windows)])
 
 
-def create_examples(series: Series, margin: float | None = None) -> Examples:
-    """Return the examples of `series`. Without `margin`, it is that of the whole series."""
+def create_examples(series: Series, margin: float | None = None, first_row: int = 0) -> Examples:
+    """Return the examples of `series`, with inputs from `first_row` on.
+
+    Without `margin`, it is that of the whole series.
+    """
     target, horizon = series.telemetry.values[:, 0], series.horizon_steps
     if margin is None:
         margin = compute_default_margin(target)
@@ -79,43 +87,47 @@ def create_examples(series: Series, margin: float | None = None) -> Examples:
     is_onset = np.zeros(len(target), np.bool_)
     is_onset[:-horizon] = target[horizon:] > thresholds[:-horizon]
 
-    unit = max(margin, 1e-30)
+    unit, count = max(margin, 1e-30), len(target) - max(first_row - _SHORT_TERM_ROW_COUNT, 0)
+    thresholds = thresholds[-count:]
     loads = (fill_forward(target).astype(np.float64) / unit).clip(0, _LOAD_LIMIT).astype(np.float32)
     limits = (thresholds / unit).clip(1, 2 * _LOAD_LIMIT).astype(np.float32)
-    levels = series.scaling.standardize_target(thresholds)
+    distances = series.scaling.standardize_target(thresholds) - series.linear_forecasts[-count:]
     past_onsets = np.roll(is_onset, horizon).astype(np.float32)  # At the rows of their outcomes.
     arrays = chain(
-        [np.arcsinh((levels - series.linear_forecasts) / series.scales) - 2],
-        _generate_load_inputs(loads, limits),
-        _generate_precursor_inputs(series),
+        [np.arcsinh(distances / series.scales[-count:]) - 2],
+        _generate_load_inputs(loads[-count:], limits),
+        _generate_precursor_inputs(series, count),
         _generate_exceedance_rates(loads, limits, series),
-        _generate_onset_rates(loads, past_onsets, series),
+        _generate_onset_rates(loads, past_onsets, series, count),
     )
     clipped_arrays = (array.clip(-INPUT_LIMIT, INPUT_LIMIT) for array in arrays)
-    inputs = stack_arrays(clipped_arrays, len(target), "float16")  # The agent's largest array.
-    channels = series.channels
+    inputs = stack_arrays(clipped_arrays, count, "float16")  # The agent's largest array.
+    channels = series.channels[:, -count:]
     if series.design.has_surge_anomalies:
-        channels = stack_arrays(_generate_anomalies(loads, series), len(target))
+        channels = stack_arrays(_generate_anomalies(loads, series, count), count)
     rows = list_fitted_rows(series.design, target, horizon)
-    return Examples(series, margin, inputs, channels, is_onset, rows)
+    return Examples(series, margin, inputs, channels, is_onset, rows, first_row)
 
 
-def _generate_anomalies(loads: Floats, series: Series) -> Iterator[Floats]:
+def _generate_anomalies(loads: Floats, series: Series, count: int) -> Iterator[Floats]:
     """Yield each column's distance from its recent mean, in multiples of its usual distance.
 
     On a log scale, the noise of idle hours is larger than a precursor. The target stays linear.
     Other columns are mostly counts, whose square root has the same noise at any level.
     """
+    row_count = _ANOMALY_SCALE_ROW_COUNT
     pairs = zip(series.telemetry.values.T[1:], series.scaling.units[1:], strict=True)
     for values in chain([loads], (fill_forward(c).astype(np.float64) / u for c, u in pairs)):
-        limited = values.clip(-_LOAD_LIMIT, _LOAD_LIMIT).astype(np.float32)
+        newest = values[-count - row_count - _ANOMALY_BASELINE_ROW_COUNT :]
+        limited = newest.clip(-_LOAD_LIMIT, _LOAD_LIMIT).astype(np.float32)
         if values is not loads:
             limited = np.sign(limited) * np.sqrt(np.abs(limited))
         anomalies = limited - compute_rolling_means(limited, _ANOMALY_BASELINE_ROW_COUNT)
-        scales = np.sqrt(2 * compute_rolling_means(np.square(anomalies), _ANOMALY_SCALE_ROW_COUNT))
+        scales = np.sqrt(2 * compute_rolling_means(np.square(anomalies), row_count, count))
         # Idle rows lower that scale, and the network would memorize a sparse device's bursts.
-        magnitudes = 2 * compute_rolling_means(np.abs(anomalies), _ANOMALY_SCALE_ROW_COUNT)
+        magnitudes = 2 * compute_rolling_means(np.abs(anomalies), row_count, count)
         scales *= np.square(np.maximum(scales / (magnitudes + 1e-6), 1))
+        anomalies = anomalies[-count:]
         anomalies[anomalies < 0] *= _NEGATIVE_ANOMALY_GAIN
         yield (anomalies / (scales + 1e-4)).clip(-INPUT_LIMIT, INPUT_LIMIT)
 
@@ -137,11 +149,11 @@ def _generate_load_inputs(loads: Floats, thresholds: Floats) -> Iterator[Floats]
         yield _compress_ratios(np.sqrt(compute_rolling_means(squared_changes, row_count)))
 
 
-def _generate_precursor_inputs(series: Series) -> Iterator[Floats]:
+def _generate_precursor_inputs(series: Series, count: int) -> Iterator[Floats]:
     """Yield the relative rise of each other column, such as clients that join before a meeting."""
     for column in series.telemetry.values.T[1:]:
         values = np.abs(fill_forward(column))
-        values /= compute_rolling_means(values, EXAMPLE_ROW_COUNT) + 1e-30
+        values = values[-count:] / (compute_rolling_means(values, EXAMPLE_ROW_COUNT, count) + 1e-30)
         earlier = [values - compute_changes(values, lag) for lag in range(1, 9)]
         for level in (reduce(np.minimum, earlier[:5]), reduce(np.maximum, earlier[2:])):
             yield np.arcsinh(4 * (values - level) / (level + 0.5))
@@ -152,14 +164,15 @@ def _generate_exceedance_rates(
 ) -> Iterator[Floats]:
     """Yield how often the present threshold was exceeded: lately, at this time and this minute."""
     is_observed = np.isfinite(series.telemetry.values[:, 0])
-    loads = loads * is_observed
+    loads = np.where(is_observed, loads, np.float32(np.nan))
 
     def compute_rates(lags: Iterable[int]) -> Floats:
-        counts, totals = np.zeros((2, len(loads)), np.uint8)
-        for lag in lags:
-            if 0 <= lag < len(loads):
-                counts[lag:] += (loads[: len(loads) - lag] > thresholds[lag:]).view(np.uint8)
-                totals[lag:] += is_observed[: len(loads) - lag].view(np.uint8)
+        counts, totals = np.zeros((2, len(thresholds)), np.uint8)
+        for part, past in generate_delayed_rows(
+            loads, [x for x in lags if x >= 0], len(thresholds)
+        ):
+            counts[part] = np.add.reduce(past > thresholds[part], dtype=np.uint8)
+            totals[part] = np.add.reduce(past >= 0, dtype=np.uint8)
         rates: Floats = np.divide(counts, totals + 1, dtype=np.float32)
         return rates
 
@@ -172,17 +185,19 @@ def _generate_exceedance_rates(
     yield _compress_rates(compute_rates(hourly_lags), 0.03)
 
 
-def _generate_onset_rates(loads: Floats, onsets: Floats, series: Series) -> Iterator[Floats]:
+def _generate_onset_rates(
+    loads: Floats, onsets: Floats, series: Series, count: int
+) -> Iterator[Floats]:
     """Yield the rate of onsets and the mean rise: lately, and at this phase of each period."""
     day, horizon = series.rows_per_day, series.horizon_steps
     rises = np.maximum(compute_changes(np.log(loads + 0.5), horizon), 0) / 3
     is_observed = np.isfinite(series.telemetry.values[:, 0])
     events = np.array([onsets, rises, np.ones_like(onsets)]) * is_observed
-    means = compute_rolling_means(events, EXAMPLE_ROW_COUNT)
+    means = compute_rolling_means(events, EXAMPLE_ROW_COUNT, count)
     overall_rates = means[:2] / (means[2] + 1e-4)
     yield _compress_rates(overall_rates, 0.01)
     for row_count in (12, 72, 432):
-        recent_rates, observed_shares = compute_rolling_means(events[::2], row_count)
+        recent_rates, observed_shares = compute_rolling_means(events[::2], row_count, count)
         yield _compress_rates(recent_rates + (1 - observed_shares) * overall_rates[0], 0.01)
     hour = max(day / HOURS_PER_DAY, 1)
     for period, period_count, radius in (
@@ -192,8 +207,9 @@ def _generate_onset_rates(loads: Floats, onsets: Floats, series: Series) -> Iter
         (day, _DAY_COUNT, 3),
         (7 * day, 4, 0),
     ):
-        smoothed = compute_rolling_means(events, 2 * radius + 1) if radius else events
-        means = compute_periodic_means(smoothed, period, period_count, horizon + radius)
+        smoothed = events[:, -count - round((period_count + 1) * period) - 2 * radius :]
+        smoothed = compute_rolling_means(smoothed, 2 * radius + 1) if radius else smoothed
+        means = compute_periodic_means(smoothed, period, period_count, horizon + radius, count)
         # The overall rate counts as one period. Otherwise, a rate would grow with the history.
         rates = (period_count * means[:2] + overall_rates) / (period_count * means[2] + 1)
         yield _compress_rates(rates, 0.015)

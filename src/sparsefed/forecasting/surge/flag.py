@@ -78,7 +78,7 @@ class Surges:
 class SurgeFlagger:
     """Flags origins from `first_row` on. A result depends on no later row and no other origin.
 
-    It keeps its state shortly before `first_row`, so the earlier rows must stay the same.
+    It keeps its results, so a change of a row needs `forget_rows`.
     """
 
     def __init__(self, classifier: SurgeClassifier, daily_budget: float, first_row: int) -> None:
@@ -89,47 +89,53 @@ class SurgeFlagger:
         # Until the next sort, every row of a new level is flagged. Short histories often meet one.
         self._sort_interval = min(self._start // _SORTS_PER_HISTORY + 1, _SORT_INTERVAL_ROW_COUNT)
         self._logits, self._flags = np.empty(0, np.float32), np.zeros(self._start, np.bool_)
-        self._log_factor = 0.0
+        self._log_factors = {self._start: 0.0}
+        """The feedback before each index at which the past logits are sorted."""
 
     @property
     def first_input_row(self) -> int:
         """The first row whose inputs `flag_rows` reads."""
         return self._offset + len(self._logits)
 
+    def forget_rows(self, start: int) -> None:
+        """Drop the results that depend on the row `start`, which must be after `first_row`."""
+        self._logits = self._logits[: start - self._offset]
+        self._flags = self._flags[: start - self._offset]
+
     def flag_rows(self, network: SurgeNetwork | None, examples: Examples, rows: Rows) -> Surges:
         new_rows = np.arange(self.first_input_row, rows.max() + 1)
-        logits = np.append(
-            self._logits, self.classifier.compute_logits(network, examples, new_rows)
-        )
+        logits = self.classifier.compute_logits(network, examples, new_rows)
+        self._logits = np.append(self._logits, logits)
         is_quiet = np.zeros_like(examples.is_onset)
         is_quiet[examples.labelled_rows] = ~examples.is_onset[examples.labelled_rows]
-        is_quiet, first_index = is_quiet[self._offset :], self.first_row - self._offset
-        self._logits = logits[: first_index - (first_index - self._start) % self._sort_interval]
-        self._flags, self._log_factor = self._extend_flags(self._logits, is_quiet, examples.series)
-        flags, _ = self._extend_flags(logits, is_quiet, examples.series)
+        self._extend_flags(is_quiet[self._offset :], examples.series)
         indices = rows - self._offset
-        return Surges(apply_sigmoid(logits[indices]), flags[indices], self.classifier.onset_rate)
+        probabilities = apply_sigmoid(self._logits[indices])
+        return Surges(probabilities, self._flags[indices], self.classifier.onset_rate)
 
-    def _extend_flags(self, logits: Floats, is_quiet: Mask, series: Series) -> tuple[Mask, float]:
-        """Return the flags of all `logits`, and the feedback after them."""
+    def _extend_flags(self, is_quiet: Mask, series: Series) -> None:
+        """Compute the flags from the last sort of the past logits on."""
         horizon, row_budget = series.horizon_steps, self._daily_budget / series.rows_per_day
         # One alarm says little about a small budget.
         gain = FEEDBACK_GAIN / (self._daily_budget + 0.5)
         decay = 0.5 ** (1 / (EXCESS_HALF_LIFE_DAYS * series.rows_per_day))
-        start, log_factor = len(self._flags), self._log_factor
+        start = max(len(self._flags) - 1, self._start)
+        start -= (start - self._start) % self._sort_interval
+        logits, log_factor = self._logits, self._log_factors[start]
         tail_shares = _estimate_tail_shares(logits, is_quiet, start, self._sort_interval, series)
         minimum_logit = (
             _MINIMUM_LOGIT if self.classifier.onset_rate else _MINIMUM_LOGIT_WITHOUT_ONSETS
         )
         tail_shares[logits[start:] < minimum_logit] = np.inf
-        flags = np.append(self._flags, np.zeros(len(tail_shares), np.bool_))
+        flags = self._flags = np.append(self._flags[:start], np.zeros(len(tail_shares), np.bool_))
         for index, tail_share in enumerate(tail_shares.tolist(), start):
+            if (index - start) % self._sort_interval == 0:
+                self._log_factors[index] = log_factor
             is_counted = index >= horizon and is_quiet[index - horizon]  # A gap earns no budget.
             excess = bool(flags[index - horizon]) - row_budget if is_counted else 0.0
             log_factor = decay * log_factor - gain * excess
             log_factor = min(max(log_factor, -_FEEDBACK_LIMIT), _FEEDBACK_LIMIT)
             flags[index] = tail_share < row_budget * math.exp(log_factor)
-        return flags, log_factor
 
 
 def flag_surges(

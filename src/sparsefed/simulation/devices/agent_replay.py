@@ -119,7 +119,8 @@ class AgentReplay:
             for block, rows in generate_blocks(self._config, view, view_rows, keeps_series=True):
                 if len(self._fits) == _CACHED_BLOCK_COUNT:
                     self._fits.popitem()
-                block.adopt_fits(self._fits.setdefault(block.fits.key, block.fits))
+                block.adopt_fits(self._fits.get(block.fits.key, block.fits))
+                self._fits[block.fits.key] = block.fits
                 yield block, rows
 
     def _predict_surges(self, block: Block, network: SurgeNetwork | None, rows: Rows) -> Outputs:
