@@ -47,6 +47,15 @@ _MINIMUM_ROUND_COUNT = 3
 _MAXIMUM_SHED_SHARE = 0.02
 _BUDGET_REASONS = (Reason.CATCHING_UP, Reason.OVER_BUDGET)
 _VERIFIED_DOWNLOAD_COUNT = 8
+# Only these are sent, because nodes of an earlier release refuse the fields that they do not know.
+_SETTING_NAMES = ("daily_bytes", "round_seconds", "cohort_size", "quorum", "paused")
+_RECIPE_NAMES = (
+    "initial_move_boost",
+    "norm_bound",
+    "downlink_shares",
+    "shortest_round_seconds",
+    "maximum_daily_contacts",
+)
 
 
 @dataclass(frozen=True)
@@ -202,7 +211,7 @@ class FleetBenchmark:
         scale *= max(period / _MAXIMUM_HISTORY_VERSION_COUNT, 1)
         shares = tuple(scale * share for share in plan.recipe.downlink_shares)
         fleet.client.update_settings(
-            recipe=replace(plan.recipe, downlink_shares=shares),
+            recipe=self._select_recipe_values() | {"downlink_shares": shares},
             daily_bytes=MAXIMUM_DAILY_BYTES,
             round_seconds=_HISTORY_ROUND_SECONDS,
             quorum=1,
@@ -245,10 +254,13 @@ class FleetBenchmark:
         if options.contacts_per_second is not None:
             rate = (1 - options.training_share) * options.contacts_per_second
             download_count = round(rate * self._plan.round_seconds)
-        fields = {name: getattr(self._settings, name) for name in Settings.__struct_fields__}
-        control = client.update_settings(**fields)
+        fields = {name: getattr(self._settings, name) for name in _SETTING_NAMES}
+        control = client.update_settings(**fields, recipe=self._select_recipe_values())
         schedule = Schedule(control.plan, control.schedule_origin)
         return Traffic(table, self._sites, schedule, checksums, download_count), status
+
+    def _select_recipe_values(self) -> dict[str, Any]:
+        return {name: getattr(self._settings.get_recipe(), name) for name in _RECIPE_NAMES}
 
     def _read_checksums(self) -> Numbers:
         rows = [record.checksums for record in self._fleet.client.list_versions()]
