@@ -6,12 +6,19 @@ the names of those in `records`, so the conversions in both directions follow fr
 
 from typing import Any, Self, TypeVar
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, astuple
 
 from sparsefed.coordinator.devices import records
 from sparsefed.coordinator.state.records import Record
+from sparsefed.protocol.messages import Part
 
 PartT = TypeVar("PartT", bound=Record)
+
+
+class FlatTransfer(Record, frozen=True):
+    number: int = 0
+    parts: tuple[Part, ...] = ()
+    repeat_count: int = 0
 
 
 class FlatLedger(Record, frozen=True):
@@ -20,7 +27,7 @@ class FlatLedger(Record, frozen=True):
     upload_credit: int = 0
     upload_repeat_count: int = 0
     transfer_day: int = -1
-    transfer: records.Transfer = records.Transfer()
+    transfer: FlatTransfer = FlatTransfer()
     metered_bytes: int = 0
     unmetered_bytes: int = 0
     reserved_bytes: int = 0
@@ -63,11 +70,16 @@ class FlatRecord(Record, frozen=True):
     def from_record(cls, record: records.DeviceRecord) -> Self:
         fields = asdict(record.enrollment) | asdict(record.ledger)
         fields |= asdict(record.agent) | asdict(record.progress)
+        transfer = record.progress.transfer
+        fields["transfer"] = FlatTransfer(
+            transfer.number, transfer.list_parts(), transfer.repeat_count
+        )
         return _select_fields(cls, fields | {"ledger": _select_fields(FlatLedger, fields)})
 
     def to_record(self) -> records.DeviceRecord:
         """Return the record of the default model."""
         fields = asdict(self) | asdict(self.ledger)
+        fields["transfer"] = records.Transfer.from_parts(*astuple(self.ledger.transfer))
         return records.DeviceRecord(
             _select_fields(records.Enrollment, fields),
             _select_fields(records.Ledger, fields),

@@ -2,20 +2,24 @@
 
 One value holds all parts, so a charge and its verdict commit together. A record changes only by
 compare-and-swap, and is never deleted. It is decoded for one model, so a decision about that model
-cannot read another's receipt or transfer.
+cannot read another's receipt or transfer. The last fields of a part are omitted while they have
+their defaults, so a default never changes.
 """
 
+from collections.abc import Iterable
+from operator import attrgetter
 from typing import Any, ClassVar, Self
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
-from sparsefed.coordinator.state.records import Record, decode_value, encode_value
+from sparsefed.coordinator.devices.summary_row import FORMAT_VERSION, SUMMARY_BYTES, encode_summary
+from sparsefed.coordinator.state.records import Record
 from sparsefed.protocol.credentials import compute_location_digest
 from sparsefed.protocol.messages import DEFAULT_MODEL_ID, Part, Reason, Verdict
 
 
-class Enrollment(Record, frozen=True):
+class Enrollment(Record, frozen=True, gc=False, omit_defaults=True):
     """Who the device is, and which secrets are its own."""
 
     device_id: str
@@ -49,7 +53,7 @@ class Enrollment(Record, frozen=True):
         return self.location_digest or compute_location_digest(self.device_id, self.site)
 
 
-class Ledger(Record, frozen=True):
+class Ledger(Record, frozen=True, gc=False, omit_defaults=True):
     """One device's charges on `day`, for all models."""
 
     day: int = 0
@@ -76,7 +80,7 @@ class Ledger(Record, frozen=True):
     """Download bytes that the device may have received before its meter was restored."""
 
 
-class AgentReport(Record, frozen=True):
+class AgentReport(Record, frozen=True, gc=False):
     """The fields of the last `CheckIn` that describe the device, whichever model it was for."""
 
     agent_version: int = 0
@@ -84,13 +88,36 @@ class AgentReport(Record, frozen=True):
     interval_seconds: int = 0
 
 
-class Transfer(Record, frozen=True):
+class StoredPart(Record, frozen=True, gc=False):
+    """A `Part`, which is stored without the names of its fields."""
+
+    shell: int
+    from_version: int
+    to_version: int
+    offset: int
+    length: int
+    size: int
+    checksum: int
+
+
+_get_part_fields = attrgetter(*StoredPart.__struct_fields__)
+
+
+class Transfer(Record, frozen=True, gc=False):
     number: int = 0
-    parts: tuple[Part, ...] = ()
+    parts: tuple[StoredPart, ...] = ()
     repeat_count: int = 0
 
+    @classmethod
+    def from_parts(cls, number: int, parts: Iterable[Part], repeat_count: int = 0) -> Self:
+        stored_parts = [StoredPart(*_get_part_fields(part)) for part in parts]
+        return cls(number, tuple(stored_parts), repeat_count)
 
-class Receipt(Record, frozen=True):
+    def list_parts(self) -> tuple[Part, ...]:
+        return tuple(Part(*astuple(part)) for part in self.parts)
+
+
+class Receipt(Record, frozen=True, gc=False):
     """The final verdict on a device's latest update."""
 
     sequence: int = 0
@@ -100,7 +127,7 @@ class Receipt(Record, frozen=True):
     reason: Reason = Reason.NONE
 
 
-class Contact(Record, frozen=True):
+class Contact(Record, frozen=True, gc=False):
     """What a device last reported and was told."""
 
     time: float
@@ -117,7 +144,7 @@ class Contact(Record, frozen=True):
     """The budget in the reply with a later verdict, if the check-in's reply had another one."""
 
 
-class ErrorReport(Record, frozen=True):
+class ErrorReport(Record, frozen=True, gc=False):
     """A device's error with `version`, in percent of persistence's."""
 
     version: int
@@ -126,7 +153,7 @@ class ErrorReport(Record, frozen=True):
     """The same error in percent of that of the device's own regression."""
 
 
-class SurgeReport(Record, frozen=True):
+class SurgeReport(Record, frozen=True, gc=False):
     """A device's `SurgeCounts`, after the ledger's day on which they first arrived."""
 
     arrival_day: int
@@ -140,7 +167,7 @@ class SurgeReport(Record, frozen=True):
     regression_percent: int | None = None
 
 
-class Screening(Record, frozen=True):
+class Screening(Record, frozen=True, gc=False):
     """What the gateways have concluded from a device's recent updates."""
 
     score: int = 0
@@ -149,7 +176,7 @@ class Screening(Record, frozen=True):
     """Whether an operator has turned automatic quarantine off for the device."""
 
 
-class Quarantine(Record, frozen=True):
+class Quarantine(Record, frozen=True, gc=False):
     """A device gets downloads, but no assignment before `probe_time`."""
 
     start_time: float
@@ -161,7 +188,7 @@ class Quarantine(Record, frozen=True):
     """The turns to skip in any case. A site's settings or a slower pace make turns rarer."""
 
 
-class ModelProgress(Record, frozen=True):
+class ModelProgress(Record, frozen=True, gc=False, omit_defaults=True):
     """A device's part in the training of one model."""
 
     due_time: float | None = None
@@ -187,8 +214,10 @@ class ModelProgress(Record, frozen=True):
 _NO_PROGRESS = ModelProgress()
 
 
-class DeviceRecord(msgspec.Struct, frozen=True):
+class DeviceRecord(Record, frozen=True, gc=False, omit_defaults=True):
     """A device's record, with the progress of `model_id` selected."""
+
+    FORMAT_VERSION: ClassVar[bytes] = bytes([FORMAT_VERSION])
 
     enrollment: Enrollment
     ledger: Ledger = Ledger()
@@ -203,16 +232,6 @@ class DeviceRecord(msgspec.Struct, frozen=True):
 
     def replace_progress(self, **changes: Any) -> Self:
         return replace(self, progress=replace(self.progress, **changes))
-
-
-class StoredRecord(Record, frozen=True):
-    FORMAT_VERSION: ClassVar[bytes] = b"\x02"
-
-    enrollment: Enrollment
-    ledger: Ledger
-    agent: AgentReport
-    models: dict[int, ModelProgress]
-    """By model ID. A model is absent until the device has progress with it."""
 
 
 class DeviceCounts(Record, frozen=True):
@@ -230,16 +249,27 @@ class LookupPage(Record, frozen=True):
     """Little-endian uint64: the XXH32 of an ID or a factory key, and below it a device number."""
 
 
+_ENCODER = msgspec.msgpack.Encoder()
+_DECODER = msgspec.msgpack.Decoder(DeviceRecord)
+
+
 def encode_record(record: DeviceRecord) -> bytes:
-    models = record.other_progress
-    if record.progress != _NO_PROGRESS:
-        models = {**models, record.model_id: record.progress}
-    return encode_value(StoredRecord(record.enrollment, record.ledger, record.agent, models))
+    """Return the summary row and the fields, both with the default model selected."""
+    if record.model_id != DEFAULT_MODEL_ID:
+        record = _select_model(record, DEFAULT_MODEL_ID)
+    return encode_summary(record) + _ENCODER.encode(record)
 
 
 def decode_record(value: bytes, model_id: int = DEFAULT_MODEL_ID) -> DeviceRecord:
-    stored = decode_value(StoredRecord, value)
-    progress = stored.models.pop(model_id, _NO_PROGRESS)
-    return DeviceRecord(
-        stored.enrollment, stored.ledger, stored.agent, progress, model_id, stored.models
-    )
+    if not value.startswith(DeviceRecord.FORMAT_VERSION):
+        raise ValueError(f"DeviceRecord has the unsupported format {value[:1].hex()}")
+    record = _DECODER.decode(value[SUMMARY_BYTES:])
+    return record if model_id == DEFAULT_MODEL_ID else _select_model(record, model_id)
+
+
+def _select_model(record: DeviceRecord, model_id: int) -> DeviceRecord:
+    models = dict(record.other_progress)
+    if record.progress != _NO_PROGRESS:
+        models[record.model_id] = record.progress
+    progress = models.pop(model_id, _NO_PROGRESS)
+    return replace(record, progress=progress, model_id=model_id, other_progress=models)

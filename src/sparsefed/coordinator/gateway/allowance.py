@@ -9,9 +9,10 @@ from sparsefed.budget.costs import (
     compute_payload_expansion,
     compute_split_overhead_bytes,
 )
+from sparsefed.coordinator.devices.ledger_counts import get_dated_bytes
 from sparsefed.coordinator.devices.records import DeviceRecord
 from sparsefed.coordinator.gateway.decision import RequestContext
-from sparsefed.coordinator.gateway.ledger import get_dated_bytes, get_spent_bytes
+from sparsefed.coordinator.gateway.ledger import get_spent_bytes
 from sparsefed.protocol.messages import CheckIn
 from sparsefed.protocol.slack import (
     compute_download_slack_bytes,

@@ -300,10 +300,11 @@ def _repeat_transfer(
     wire_limit = allowance.compute_wire_limit(context, record, check_in)
     response_limit = max(allowance.compute_download_limit(context, record, check_in), 0)
     rejected = context.rejected
-    parts, current_count = resume_download(head, rejected, shells, transfer.parts, response_limit)
+    charged_parts = transfer.list_parts()
+    parts, current_count = resume_download(head, rejected, shells, charged_parts, response_limit)
     if parts:
         record = ledger.count_download_repeat(record)
-    if parts != resume_download(head, rejected, shells, transfer.parts, plan.daily_bytes).parts:
+    if parts != resume_download(head, rejected, shells, charged_parts, plan.daily_bytes).parts:
         record = selection.advance_due_time(context, record, context.day_end)
         return Decision(
             context.create_reply(record, reason=Reason.OVER_BUDGET, parts=parts), record

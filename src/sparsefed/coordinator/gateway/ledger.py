@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from sparsefed.budget.costs import CONTACT_OVERHEAD_BYTES
+from sparsefed.coordinator.devices.ledger_counts import get_dated_bytes, get_limit_bytes
 from sparsefed.coordinator.devices.records import DeviceRecord, Ledger, ModelProgress, Transfer
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.protocol.messages import CheckIn, Part
@@ -36,11 +37,6 @@ def _expire_charges(progress: ModelProgress) -> ModelProgress:
     return replace(
         progress, transfer=transfer, transfer_day=-1, upload_credit=0, upload_repeat_count=0
     )
-
-
-def get_limit_bytes(ledger: Ledger) -> int:
-    """Return the largest budget that the device has had on the ledger's day, or 0 if unknown."""
-    return max(ledger.daily_bytes, ledger.earlier_daily_bytes)
 
 
 def is_repeat(record: DeviceRecord, transfer_number: int) -> bool:
@@ -116,11 +112,6 @@ def _is_replay(record: DeviceRecord, check_in: CheckIn) -> bool:
     return max(spent_bytes - ledger.metered_bytes, dated_growth) < _MINIMUM_ATTEMPT_BYTES
 
 
-def get_dated_bytes(ledger: Ledger) -> int:
-    """Return the wire bytes that the device's meter attributes to the ledger's day."""
-    return max(ledger.metered_bytes - ledger.reserved_bytes, 0)
-
-
 def has_outdated_reserve(previous: Ledger, metered: Ledger, check_in: CheckIn) -> bool:
     """Return whether the reserve or segment size for another budget hinders the device's own."""
     daily_bytes = metered.daily_bytes
@@ -147,7 +138,7 @@ def _is_meter_lost(transfer: Transfer, check_in: CheckIn, view: ClusterView) -> 
 def charge_download(
     record: DeviceRecord, transfer_number: int, parts: tuple[Part, ...]
 ) -> DeviceRecord:
-    transfer, size = Transfer(transfer_number, parts), sum(part.length for part in parts)
+    transfer, size = Transfer.from_parts(transfer_number, parts), sum(p.length for p in parts)
     return _add_charge(record, size, transfer=transfer, transfer_day=record.ledger.day)
 
 

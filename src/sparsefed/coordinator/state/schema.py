@@ -20,8 +20,8 @@ from sparsefed.coordinator.devices.keys import (
 )
 from sparsefed.coordinator.devices.records import (
     DeviceCounts,
+    DeviceRecord,
     LookupPage,
-    StoredRecord,
 )
 from sparsefed.coordinator.fleet.keys import (
     CLOCK_KEY,
@@ -122,7 +122,7 @@ SCHEMA = {
     ARCHIVE_PREFIX: KeySchema(VersionArchive, group=SnapshotGroup.VERSIONS),
     SNAPSHOT_PREFIX: KeySchema(Snapshot, group=SnapshotGroup.VERSIONS),
     QUALITY_PREFIX: KeySchema(StoredQuality, group=SnapshotGroup.VERSIONS),
-    DEVICE_PREFIX: KeySchema(StoredRecord, BackupPolicy.PAGED, None),
+    DEVICE_PREFIX: KeySchema(DeviceRecord, BackupPolicy.PAGED, None),
     LOOKUP_PREFIX: KeySchema(LookupPage, BackupPolicy.DERIVED, None),
     records.TOKENS_KEY: _exclude_key(records.NamedTokens),
     LOG_PREFIX: _exclude_key(None),

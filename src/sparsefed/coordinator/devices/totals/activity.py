@@ -8,8 +8,8 @@ from enum import StrEnum, auto
 
 from sparsefed.budget.costs import CONTACT_OVERHEAD_BYTES, compute_payload_expansion
 from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS
+from sparsefed.coordinator.devices.ledger_counts import get_dated_bytes, get_limit_bytes
 from sparsefed.coordinator.devices.records import Contact, DeviceRecord, Ledger
-from sparsefed.coordinator.gateway.ledger import get_dated_bytes, get_limit_bytes
 from sparsefed.coordinator.state.cluster_time import get_day_start
 from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.coordinator.state.view import ClusterView
