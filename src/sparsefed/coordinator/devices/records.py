@@ -224,7 +224,7 @@ class DeviceRecord(Record, frozen=True, gc=False, omit_defaults=True):
     agent: AgentReport = AgentReport()
     progress: ModelProgress = _NO_PROGRESS
     model_id: int = DEFAULT_MODEL_ID
-    other_progress: dict[int, ModelProgress] = {}
+    other_progress: dict[int, ModelProgress] = msgspec.field(default_factory=dict)
     """By model ID."""
 
     def replace_enrollment(self, **changes: Any) -> Self:

@@ -1,192 +1,364 @@
-"""The table on LMDB."""
+"""The device table: a cache of the record log, in files that a node's processes share.
+
+**One writer at a time**, which the caller ensures, commits a batch in four steps. It writes the new
+records to the journal, and appends names and the outcome. It writes a header that includes them,
+which is the commit. It copies the records to their rows and slots. It then drops the journal from
+the header. If it is killed, the next writer repeats the last two steps.
+
+**Readers take no lock**, so a paused process blocks none. They prefer the journal's records. A
+checksum error is damage only if the header has not changed meanwhile; otherwise they read again.
+
+**Nothing is synced.** After a power loss or a copy of the disk, pages of different ages can be
+mixed. So the first process that opens the table compares all rows with the header's digest, and
+each row has the checksum of its value. See journal/device-table.md.
+"""
 
 import contextlib
-import struct
+import fcntl
+import os
+import secrets
 import threading
-import weakref
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
-import lmdb
 import msgspec
-import xxhash
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from sparsefed.coordinator.devices.log_format import CHUNK_SIZE, Position, Rows
 from sparsefed.coordinator.devices.names import NAME_HASHES, hash_device_id, hash_key_selector
-from sparsefed.coordinator.devices.table.errors import TableDamagedError
+from sparsefed.coordinator.devices.table.errors import TableDamagedError, TableUnavailableError
+from sparsefed.coordinator.devices.table.files import Contents, Header, TableFile, TableFiles
+from sparsefed.coordinator.devices.table.indexes import (
+    NameIndex,
+    Outcome,
+    OutcomeIndex,
+    encode_names,
+    encode_outcomes,
+)
+from sparsefed.coordinator.devices.table.slots import (
+    ROW_DTYPE,
+    StoredRecord,
+    join_rows,
+    pack_records,
+    sum_checksums,
+    unpack_record,
+)
+from sparsefed.coordinator.devices.table.snapshots import (
+    TableSnapshot,
+    save_for_snapshots,
+    try_lock,
+    wait_for_lock,
+)
 
-_MAP_BYTES = 2**36
-_HEADER_KEY = b"header"
-_PREFIX = struct.Struct("<QQ")  # Revision, checksum.
+ResultT = TypeVar("ResultT")
+
+_IDS, _KEYS = range(2)
+_READ_ATTEMPT_COUNT = 100
 
 
-class _Databases:
+class _OpenTable:
+    """A process's files and indexes for one load of the table."""
+
     def __init__(self, directory: Path) -> None:
-        directory.mkdir(parents=True, exist_ok=True)
-        self.environment = lmdb.open(
-            str(directory), _MAP_BYTES, sync=False, readahead=False, max_dbs=3, mode=0o700
+        self.process_id, self.files = os.getpid(), TableFiles(directory)
+        self.load_id: int | None = None
+        self.names, self.outcomes = (NameIndex(), NameIndex()), OutcomeIndex()
+        self._users = TableFile(directory / "users")
+        wait_for_lock(self._register_user)
+
+    def _register_user(self) -> bool:
+        if try_lock(self._users, fcntl.LOCK_EX) and (header := self.files.read_header()):
+            try:
+                self._verify_digest(header)
+            except TableDamagedError:
+                self.files.clear()
+        return try_lock(self._users, fcntl.LOCK_SH)
+
+    def _verify_digest(self, header: Header) -> None:
+        count = header.record_count
+        chunks = (range(i, min(i + CHUNK_SIZE, count)) for i in range(0, count, CHUNK_SIZE))
+        digest = sum(sum_checksums(self.read_summaries(header, chunk)) for chunk in chunks)
+        if digest % 2**64 != header.digest:
+            raise TableDamagedError("the device table's rows do not match its digest")
+
+    def read_records(self, header: Header, numbers: Sequence[int]) -> list[StoredRecord]:
+        journal, records = self.files.read_journal(header), self.files.read_records(numbers)
+        return list(map(journal.get, numbers, records)) if journal else records
+
+    def read_summaries(self, header: Header, numbers: range) -> NDArray[Any]:
+        journal, (rows, wrong_numbers) = (
+            self.files.read_journal(header),
+            self.files.read_rows(numbers),
         )
-        self.records = self.environment.open_db(b"records")
-        self.outcomes = self.environment.open_db(b"outcomes")
-        self.names = self.environment.open_db(b"names", dupsort=True, dupfixed=True)
+        if set(wrong_numbers).difference(journal):
+            raise TableDamagedError(f"row {wrong_numbers[0]} of the device table is damaged")
+        if changed_numbers := [number for number in journal if number in numbers]:
+            rows = rows.copy()
+            indices = np.subtract(changed_numbers, numbers.start)
+            rows[indices] = join_rows([journal[number] for number in changed_numbers])
+        return rows
 
-
-# LMDB allows a process to open a directory only once.
-_open_databases: weakref.WeakValueDictionary[Path, _Databases] = weakref.WeakValueDictionary()
-_open_lock = threading.Lock()
-
-
-def _compute_checksum(number: int, revision: int, value: bytes) -> int:
-    return xxhash.xxh3_64_intdigest(value, ((revision << 32) + number) % 2**64)
-
-
-class _Transaction:
-    def __init__(self, databases: _Databases, transaction: Any) -> None:
-        self.databases, self.lmdb = databases, transaction
-
-    def get_item(self, key: bytes, database: Any = None) -> Any:
-        if (data := self.lmdb.get(key, db=database)) is None:
-            return None
-        if xxhash.xxh3_64_digest(key + data[8:]) != data[:8]:
-            raise TableDamagedError(f"the device table's item {key!r} is damaged")
-        return msgspec.msgpack.decode(data[8:])
-
-    def put_item(self, key: bytes, item: object, database: Any = None) -> None:
-        data = msgspec.msgpack.encode(item)
-        self.lmdb.put(key, xxhash.xxh3_64_digest(key + data) + data, db=database)
-
-    def get_header(self) -> tuple[Position, int]:
-        if (header := self.get_item(_HEADER_KEY)) is None:
-            raise TableDamagedError("the device table is not loaded")
-        return Position(*header[0]), header[1]
-
-    def get_record(self, number: int) -> tuple[int, bytes]:
-        data = self.lmdb.get(number.to_bytes(4), db=self.databases.records)
-        if data and len(data) >= _PREFIX.size:
-            (revision, checksum), value = _PREFIX.unpack_from(data), data[_PREFIX.size :]
-            if checksum == _compute_checksum(number, revision, value):
-                return revision, value
-        raise TableDamagedError(f"record {number} of the device table is missing or damaged")
-
-    def put_record(self, number: int, revision: int, value: bytes, earlier: bytes = b"") -> None:
-        key = number.to_bytes(4)
-        data = _PREFIX.pack(revision, _compute_checksum(number, revision, value)) + value
-        self.lmdb.put(key, data, append=not earlier, db=self.databases.records)
-        if (hashes := value[NAME_HASHES]) != earlier[NAME_HASHES]:
-            for name in filter(any, (hashes[:4], hashes[4:])):
-                self.lmdb.put(name, key, db=self.databases.names)
-
-
-class TableSnapshot:
-    def __init__(self, transaction: _Transaction) -> None:
-        self._transaction = transaction
-        self.position, self.record_count = transaction.get_header()
-
-    def read_chunks(self) -> Iterator[Rows]:
-        for start in range(0, self.record_count, CHUNK_SIZE):
-            numbers = list(range(start, min(start + CHUNK_SIZE, self.record_count)))
-            records = list(map(self._transaction.get_record, numbers))
-            yield Rows(numbers, [item[0] for item in records], [item[1] for item in records])
-
-    def read_outcomes(self, batch_ids: Sequence[int]) -> list[list[int] | None]:
-        database = self._transaction.databases.outcomes
-        items = [self._transaction.get_item(item.to_bytes(8), database) for item in batch_ids]
-        return [item and item[1] for item in items]
+    def read_outcomes(self, header: Header) -> dict[int, Outcome]:
+        if header.prune_count != self.outcomes.prune_count:
+            self.outcomes = OutcomeIndex(header.prune_count)
+        self.outcomes.update(self.files.outcomes[header.prune_count % 2], header.outcomes)
+        return self.outcomes.by_batch_id
 
 
 class RecordTable:
+    """All methods but `get_position` and those of a load need a loaded table."""
+
     def __init__(self, directory: Path) -> None:
-        self._directory = directory.resolve()
-        self._databases: _Databases | None = None
+        self._directory = directory
+        self._table: _OpenTable | None = None
+        self._loading: tuple[TableFiles, Header] | None = None
+        self._lock = threading.RLock()
 
     def get_position(self) -> Position | None:
-        with contextlib.suppress(TableDamagedError), self._begin() as transaction:
-            return transaction.get_header()[0]
-        return None
+        """Return None if the table is not loaded."""
+        _, header = self._open()
+        return header.position if header else None
+
+    def read_header(self) -> Header:
+        return self._open_loaded()[1]
 
     def read_rows(self, numbers: Sequence[int]) -> list[tuple[int, bytes] | None]:
-        with self._begin() as transaction:
-            _, count = transaction.get_header()
-            return [transaction.get_record(item) if 0 <= item < count else None for item in numbers]
+        """Return each record's revision and value. A concurrent batch may show in only some."""
+
+        def read(table: _OpenTable, header: Header) -> list[tuple[int, bytes] | None]:
+            count = header.record_count
+            if not numbers or (min(numbers) >= 0 and max(numbers) < count):
+                return list(map(unpack_record, numbers, table.read_records(header, numbers)))
+            known = [number for number in numbers if 0 <= number < count]
+            results = map(unpack_record, known, table.read_records(header, known))
+            return [next(results) if 0 <= number < count else None for number in numbers]
+
+        return self._read(read)
+
+    def read_summaries(self, numbers: range) -> NDArray[Any]:
+        """Return the existing rows of consecutive `numbers`, with the fields of `SummaryRow`."""
+
+        def read(table: _OpenTable, header: Header) -> NDArray[Any]:
+            return table.read_summaries(
+                header, numbers[: max(header.record_count - numbers.start, 0)]
+            )
+
+        return self._read(read) if numbers else np.empty(0, ROW_DTYPE)
 
     def read_outcomes(self, batch_ids: Sequence[int]) -> list[list[int] | None]:
-        with self.open_snapshot() as snapshot:
-            return snapshot.read_outcomes(batch_ids)
+        """Return the numbers whose write was lost, or None for an unknown batch."""
+        outcomes = map(self._read(_OpenTable.read_outcomes).get, batch_ids)
+        return [list(outcome.lost_numbers) if outcome else None for outcome in outcomes]
 
     def find_by_ids(self, device_ids: Collection[str]) -> list[int]:
-        return self._find_numbers(map(hash_device_id, device_ids))
+        """Return the candidates' numbers in ascending order."""
+        return sorted(set(self.find_id_hashes(map(hash_device_id, device_ids))[1].tolist()))
 
     def find_by_selectors(self, selectors: Collection[bytes]) -> list[int]:
-        return self._find_numbers(map(hash_key_selector, selectors))
+        """Like `find_by_ids`, for the results of `compute_key_selector`."""
+        return sorted(set(self._find_hashes(_KEYS, map(hash_key_selector, selectors))[1].tolist()))
 
-    def apply_batch(self, position: Position, rows: Rows) -> None:
-        with self._begin(is_write=True) as transaction:
-            (_, count), lost_numbers = transaction.get_header(), []
-            for number, expected, value in zip(
-                rows.numbers, rows.revisions, rows.values, strict=True
-            ):
-                revision, earlier = transaction.get_record(number) if number < count else (0, b"")
-                if revision == expected and number <= count:
-                    transaction.put_record(number, position.revision, value, earlier)
-                    count += number == count
-                else:
-                    lost_numbers.append(number)
-            key, outcome = position.batch_id.to_bytes(8), (position.revision, lost_numbers)
-            transaction.put_item(key, outcome, transaction.databases.outcomes)
-            transaction.put_item(_HEADER_KEY, (position, count))
+    def find_id_hashes(self, hashes: Iterable[int]) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+        """Return pairs of an index into `hashes` and the number of a device with this ID hash."""
+        return self._find_hashes(_IDS, hashes)
 
-    def prune_outcomes(self, end_revision: int, kept_ids: Collection[int]) -> None:
-        with self._begin(is_write=True) as transaction:
-            database = transaction.databases.outcomes
-            for key in list(transaction.lmdb.cursor(database).iternext(values=False)):
-                is_old = transaction.get_item(key, database)[0] < end_revision
-                if is_old and int.from_bytes(key) not in kept_ids:
-                    transaction.lmdb.delete(key, db=database)
-
-    def discard(self) -> None:
-        with self._begin(is_write=True) as transaction:
-            databases = transaction.databases
-            transaction.lmdb.delete(_HEADER_KEY)
-            for database in databases.records, databases.outcomes, databases.names:
-                transaction.lmdb.drop(database, delete=False)
-
-    def load_chunk(self, rows: Rows) -> None:
-        with self._begin(is_write=True) as transaction:
-            for row in zip(rows.numbers, rows.revisions, rows.values, strict=True):
-                transaction.put_record(*row)
-
-    def finish_loading(self, position: Position, outcomes: Mapping[int, list[int]]) -> None:
-        with self._begin(is_write=True) as transaction:
-            databases = transaction.databases
-            for batch_id, lost_numbers in outcomes.items():
-                transaction.put_item(batch_id.to_bytes(8), (0, lost_numbers), databases.outcomes)
-            count = transaction.lmdb.stat(databases.records)["entries"]
-            transaction.put_item(_HEADER_KEY, (position, count))
+    def verify_range(self, numbers: range) -> None:
+        """Raise TableDamagedError if one of the existing records of `numbers` is damaged."""
+        self.read_rows(range(numbers.start, numbers.start + len(self.read_summaries(numbers))))
 
     @contextlib.contextmanager
     def open_snapshot(self) -> Iterator[TableSnapshot]:
-        with self._begin() as transaction:
-            yield TableSnapshot(transaction)
+        self._open_loaded()
+        undo = TableFile(self._directory / "undo")  # A lock belongs to one open file.
+        wait_for_lock(lambda: try_lock(undo, fcntl.LOCK_SH))
+        try:
+            yield self._read(
+                lambda t, header: TableSnapshot(t.files, header, t.read_outcomes(header))
+            )
+        finally:
+            fcntl.flock(undo.descriptor, fcntl.LOCK_UN)
 
-    def verify_range(self, numbers: range) -> None:
-        self.read_rows(numbers)
+    def apply_batch(self, position: Position, rows: Rows) -> None:
+        """Write the records that have their expected revision, and store the others' numbers.
 
-    def _find_numbers(self, hashes: Iterable[int]) -> list[int]:
-        numbers = set[int]()
-        with self._begin() as transaction:
-            transaction.get_header()
-            cursor = transaction.lmdb.cursor(transaction.databases.names)
-            for name_hash in hashes:
-                if cursor.set_key(name_hash.to_bytes(4, "little")):
-                    numbers.update(map(int.from_bytes, cursor.iternext_dup()))
-        return sorted(numbers)
+        Numbers have no gaps, so a new record takes effect only with the next unused one.
+        """
+        files, header = self._begin_write()
+        count, writes, lost_numbers = header.record_count, [], []
+        numbers = [number for number in rows.numbers if 0 <= number < count]
+        stored = dict(zip(numbers, files.read_records(numbers), strict=True))
+        replaced, earlier_names = {}, []
+        for number, expected, value in zip(rows.numbers, rows.revisions, rows.values, strict=True):
+            if record := stored.pop(number, None):
+                revision, earlier_value = unpack_record(number, record)
+                if revision >= position.revision:
+                    raise TableDamagedError(f"record {number} is ahead of the device table")
+                if revision == expected:
+                    replaced[number] = record
+                    writes.append((number, position.revision, value, record[1]))
+                    earlier_names.append(earlier_value[NAME_HASHES])
+                    continue
+            elif number == count and not expected:
+                count += 1
+                writes.append((number, position.revision, value, b""))
+                earlier_names.append(b"")
+                continue
+            lost_numbers.append(number)
+        records, overflow_bytes = pack_records(writes, header.overflow_bytes)
+        named = {
+            number: records[number]
+            for (number, _, value, _), names in zip(writes, earlier_names, strict=True)
+            if value[NAME_HASHES] != names
+        }
+        outcome = encode_outcomes({position.batch_id: Outcome(position.revision, lost_numbers)})
+        header = replace(
+            header,
+            position=position,
+            record_count=count,
+            digest=(header.digest + _sum_records(records) - _sum_records(replaced)) % 2**64,
+            overflow_bytes=overflow_bytes,
+            names=_append_names(files, header, named),
+            outcomes=files.outcomes[header.prune_count % 2].append(header.outcomes, outcome),
+            journal=files.journal.append(Contents(), msgspec.msgpack.encode(records)),
+        )
+        files.write_header(header)
+        _copy_journal(files, header, records, replaced)
 
-    @contextlib.contextmanager
-    def _begin(self, is_write: bool = False) -> Iterator[_Transaction]:
-        if (databases := self._databases) is None:
-            with _open_lock:
-                databases = _open_databases.get(self._directory) or _Databases(self._directory)
-                self._databases = _open_databases[self._directory] = databases
-        with databases.environment.begin(write=is_write) as transaction:
-            yield _Transaction(databases, transaction)
+    def prune_outcomes(self, end_revision: int, kept_ids: Collection[int]) -> None:
+        """Delete the outcomes of the batches before `end_revision`, except those of `kept_ids`."""
+        files, header = self._begin_write()
+        outcomes, kept_ids = self._read(_OpenTable.read_outcomes), set(kept_ids)
+        kept = {
+            batch_id: outcome
+            for batch_id, outcome in outcomes.items()
+            if outcome.revision >= end_revision or batch_id in kept_ids
+        }
+        if len(kept) < len(outcomes):
+            count = header.prune_count + 1
+            contents = files.outcomes[count % 2].append(Contents(), encode_outcomes(kept))
+            files.write_header(replace(header, outcomes=contents, prune_count=count))
+
+    def discard(self) -> None:
+        """Empty the table for all processes, and begin a load."""
+        with self._lock:
+            self._table = _OpenTable(self._directory)
+            self._table.files.clear()
+            self._loading = self._table.files, Header(secrets.randbits(63), Position(0, 0, 0))
+
+    def load_chunk(self, rows: Rows) -> None:
+        """Add the records that follow those of the load so far, with their own revisions."""
+        files, header = self._get_loading()
+        count = header.record_count + len(rows.numbers)
+        if rows.numbers != list(range(header.record_count, count)):
+            raise ValueError(f"the chunk does not continue at record {header.record_count}")
+        writes = zip(
+            rows.numbers, rows.revisions, rows.values, [b""] * len(rows.numbers), strict=True
+        )
+        records, overflow_bytes = pack_records(list(writes), header.overflow_bytes)
+        files.write_records(records)
+        self._loading = (
+            files,
+            replace(
+                header,
+                record_count=count,
+                digest=(header.digest + _sum_records(records)) % 2**64,
+                overflow_bytes=overflow_bytes,
+                names=_append_names(files, header, records),
+            ),
+        )
+
+    def finish_loading(self, position: Position, outcomes: Mapping[int, list[int]]) -> None:
+        files, header = self._get_loading()
+        data = encode_outcomes({key: Outcome(0, numbers) for key, numbers in outcomes.items()})
+        contents = files.outcomes[0].append(Contents(), data)
+        files.write_header(replace(header, position=position, outcomes=contents))
+        self._loading = None
+
+    def _get_loading(self) -> tuple[TableFiles, Header]:
+        if self._loading is None:
+            raise RuntimeError("a load of the device table must begin with discard()")
+        return self._loading
+
+    def _begin_write(self) -> tuple[TableFiles, Header]:
+        table, header = self._open_loaded()
+        if header.journal is not None:
+            records = table.files.read_journal(header)
+            replaced = dict(zip(records, table.files.read_records(list(records)), strict=True))
+            header = _copy_journal(table.files, header, records, replaced)
+        return table.files, header
+
+    def _find_hashes(
+        self, kind: int, hashes: Iterable[int]
+    ) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+        def read(table: _OpenTable, header: Header) -> NameIndex:
+            table.names[kind].update(table.files.names[kind], header.names[kind])
+            return table.names[kind]
+
+        with self._lock:
+            keys = list(hashes)
+            return (self._read(read) if keys else NameIndex()).find_matches(keys)
+
+    def _read(self, read: Callable[[_OpenTable, Header], ResultT]) -> ResultT:
+        for _ in range(_READ_ATTEMPT_COUNT):
+            with self._lock:
+                table, header = self._open_loaded()
+                try:
+                    result = read(table, header)
+                except TableDamagedError:
+                    if table.files.read_header() == header:
+                        raise
+                    continue
+                # The records of another load may be valid, but older.
+                if (later := table.files.read_header()) and later.load_id == header.load_id:
+                    return result
+        raise TableUnavailableError("the device table has changed during every read")
+
+    def _open_loaded(self) -> tuple[_OpenTable, Header]:
+        table, header = self._open()
+        if header is None:
+            raise TableUnavailableError("the device table is not loaded")
+        return table, header
+
+    def _open(self) -> tuple[_OpenTable, Header | None]:
+        with self._lock:
+            table = self._table
+            if table and table.process_id == os.getpid():
+                header = table.files.read_header()
+                if header and header.load_id == table.load_id:
+                    return table, header
+            # Another load has other indexes, and new files if some had been deleted.
+            table = self._table = _OpenTable(self._directory)
+            header = table.files.read_header()
+            table.load_id = header.load_id if header else None
+            return table, header
+
+
+def _copy_journal(
+    files: TableFiles,
+    header: Header,
+    records: Mapping[int, StoredRecord],
+    replaced: Mapping[int, StoredRecord],
+) -> Header:
+    save_for_snapshots(files.undo, replaced)
+    files.write_records(records)
+    files.write_header(header := replace(header, journal=None))
+    return header
+
+
+def _sum_records(records: Mapping[int, StoredRecord]) -> int:
+    return sum_checksums(join_rows(list(records.values())))
+
+
+def _append_names(
+    files: TableFiles, header: Header, records: Mapping[int, StoredRecord]
+) -> tuple[Contents, Contents]:
+    if not records:
+        return header.names
+    rows, numbers = join_rows(list(records.values())), np.fromiter(records, np.uint64)
+    return (
+        files.names[_IDS].append(header.names[_IDS], encode_names(rows["id_hash"], numbers)),
+        files.names[_KEYS].append(header.names[_KEYS], encode_names(rows["key_hash"], numbers)),
+    )
