@@ -1,6 +1,7 @@
-"""The table on LMDB."""
+"""The device table on LMDB, which lost to fixed slots. See journal/device-table.md."""
 
 import contextlib
+import itertools
 import struct
 import threading
 import weakref
@@ -10,10 +11,12 @@ from typing import Any
 
 import lmdb
 import msgspec
+import numpy as np
 import xxhash
 
 from sparsefed.coordinator.devices.log_format import CHUNK_SIZE, Position, Rows
 from sparsefed.coordinator.devices.names import NAME_HASHES, hash_device_id, hash_key_selector
+from sparsefed.coordinator.devices.summary_row import SUMMARY_BYTES
 from sparsefed.coordinator.devices.table.errors import TableDamagedError
 
 _MAP_BYTES = 2**36
@@ -168,6 +171,14 @@ class RecordTable:
     def open_snapshot(self) -> Iterator[TableSnapshot]:
         with self._begin() as transaction:
             yield TableSnapshot(transaction)
+
+    def read_summaries(self, numbers: range) -> np.ndarray:
+        """The checksums are not verified, which favors LMDB."""
+        with self._begin() as transaction:
+            cursor = transaction.lmdb.cursor(transaction.databases.records)
+            cursor.set_key(numbers.start.to_bytes(4))
+            values = list(itertools.islice(cursor.iternext(keys=False), len(numbers)))
+        return np.array(values, f"S{_PREFIX.size + SUMMARY_BYTES}")
 
     def verify_range(self, numbers: range) -> None:
         self.read_rows(numbers)

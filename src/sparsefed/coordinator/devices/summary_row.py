@@ -68,13 +68,13 @@ class SummaryRow(NamedTuple):
     tier: _U16
     secret_generation: _U16
     site_hash: Annotated[int, "Q"]
-    day: _I32
+    day: _U16
+    interval_seconds: _U16
     charged_bytes: _I32
     metered_bytes: _I32
     """From `get_metered_bytes`."""
     daily_bytes: _I32
     agent_version: _I32
-    interval_seconds: _I32
     acknowledged_version: _I32
     faults: _U16
     reason: _U8
@@ -98,7 +98,6 @@ class SummaryRow(NamedTuple):
     contact_version: _I32
     sent_version: _I32
     """From `find_sent_version`, or else `held_version`."""
-    receipt_version: _I32
 
 
 _CODES = {name: get_args(hint)[1] for name, hint in SummaryRow.__annotations__.items()}
@@ -115,7 +114,9 @@ def encode_summary(record: "DeviceRecord") -> bytes:
     progress = record.progress
     contact, receipt = progress.contact, progress.receipt
     report, surges = progress.error_report, progress.surge_report
-    is_zero_update = receipt.digest == _ZERO_UPDATE_DIGEST
+    is_zero_update = (
+        receipt.digest == _ZERO_UPDATE_DIGEST and receipt.verdict is Verdict.ACKNOWLEDGED
+    )
     flags = (
         (enrollment.revoked and REVOKED)
         | (progress.quarantine is not None and QUARANTINED)
@@ -124,7 +125,7 @@ def encode_summary(record: "DeviceRecord") -> bytes:
         | (enrollment.enrollment_id == agent.agent_version == 0 and IS_OF_FIRST_RELEASE)
         | (progress.selected_version is not None and IS_SELECTED)
         | (progress.acknowledged_version is not None and HAS_TRAINED)
-        | (is_zero_update and receipt.verdict is Verdict.ACKNOWLEDGED and HAS_ZERO_UPDATE)
+        | (is_zero_update and HAS_ZERO_UPDATE)
         | (get_overrun_bytes(ledger) > 0 and HAS_OVERRUN)
         | (surges is not None and HAS_SURGE_REPORT)
     )
@@ -156,12 +157,12 @@ def encode_summary(record: "DeviceRecord") -> bytes:
         enrollment.secret_generation,
         hash_site(enrollment.site),
         ledger.day,
+        agent.interval_seconds,
         ledger.charged_bytes,
         get_metered_bytes(ledger),
         ledger.daily_bytes,
         agent.agent_version,
-        agent.interval_seconds,
-        progress.acknowledged_version or 0,
+        progress.acknowledged_version or (receipt.base_version if is_zero_update else 0),
         agent.faults & 0xFFFF,
         reason,
         NO_PERCENT
@@ -191,7 +192,6 @@ def encode_summary(record: "DeviceRecord") -> bytes:
         ),
         contact_version,
         sent_version,
-        receipt.base_version,
     )
     try:
         return _STRUCT.pack(*values)

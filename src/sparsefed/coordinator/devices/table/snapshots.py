@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 
 import msgspec
 
-from sparsefed.coordinator.devices.log_format import CHUNK_SIZE, Rows
+from sparsefed.coordinator.devices.log_format import CHUNK_SIZE, SEED_REVISION, Rows
 from sparsefed.coordinator.devices.table.errors import TableDamagedError, TableUnavailableError
 from sparsefed.coordinator.devices.table.files import Header, TableFile, TableFiles
 from sparsefed.coordinator.devices.table.indexes import Outcome
@@ -67,6 +67,7 @@ class TableSnapshot:
         self.position, self.record_count = header.position, header.record_count
         self._files, self._header, self._outcomes = files, header, outcomes
         self._journal = files.read_journal(header)
+        self._last_revision = max(header.position.revision, SEED_REVISION)
         self._undo_offset = 0
         self._earlier_records: dict[int, tuple[int, StoredRecord]] = {}
 
@@ -84,14 +85,16 @@ class TableSnapshot:
             # A record that was overwritten during that read has been saved before.
             self._read_undo_file(start)
             for number in self._earlier_records.keys() & numbers:
-                records[number - start] = self._earlier_records.pop(number)[1]
+                earlier_record = self._earlier_records.pop(number)[1]
+                if not self._get_revision(number, records[number - start]):
+                    records[number - start] = earlier_record
             for number in self._journal.keys() & numbers:
                 records[number - start] = self._journal[number]
             with self._explain_damage():
                 revisions, values = zip(*map(unpack_record, numbers, records), strict=True)
                 digest += sum_checksums(join_rows(records))
                 is_complete = numbers.stop == self.record_count
-                if max(revisions) > max(self.position.revision, 1) or (
+                if max(revisions) > self._last_revision or (
                     is_complete and digest % 2**64 != self._header.digest
                 ):
                     raise TableDamagedError("the device table has records of another position")
@@ -109,18 +112,20 @@ class TableSnapshot:
             except msgspec.DecodeError:
                 raise TableUnavailableError("a killed writer has ended the snapshot") from None
             for number, record in records.items():
-                if first_number <= number < self.record_count:
-                    self._keep_earlier_record(number, record)
+                kept_revision, _ = self._earlier_records.get(number, (0, None))
+                revision = self._get_revision(number, record)
+                if number >= first_number and revision > kept_revision:
+                    self._earlier_records[number] = revision, record
             offset = stop
         self._undo_offset += offset
 
-    def _keep_earlier_record(self, number: int, record: StoredRecord) -> None:
-        # The repeat of an interrupted batch saves records that are partly overwritten.
-        with contextlib.suppress(TableDamagedError, struct.error):
+    def _get_revision(self, number: int, record: StoredRecord) -> int:
+        """Return 0 if `record` is later than the snapshot, or partly overwritten."""
+        try:
             revision, _ = unpack_record(number, record)
-            kept_revision, _ = self._earlier_records.get(number, (0, None))
-            if kept_revision < revision <= max(self.position.revision, 1):
-                self._earlier_records[number] = revision, record
+        except (TableDamagedError, struct.error):
+            return 0
+        return revision if revision <= self._last_revision else 0
 
     @contextlib.contextmanager
     def _explain_damage(self) -> Iterator[None]:
