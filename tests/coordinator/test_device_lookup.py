@@ -1,15 +1,13 @@
 """Devices are found by ID and by factory key."""
 
 import dataclasses
+from types import SimpleNamespace
 
-import numpy as np
 import pytest
 
-from sparsefed.coordinator.devices import lookup
-from sparsefed.coordinator.devices.keys import LOOKUP_PREFIX, get_lookup_key
+from sparsefed.coordinator.devices import names
 from sparsefed.errors import InputError
 from sparsefed.operations.enrollment import EnrollmentRequest, InventoryRow, Registrar
-from sparsefed.storage.metadata import get_prefix_end, scan_prefix
 from tests.support.coordinator_harness import CoordinatorHarness
 
 
@@ -43,15 +41,11 @@ async def find_holders(context, key_name):
     return [device.number for device in devices]
 
 
-async def count_keys(context, prefix):
-    return len([entry async for entry in scan_prefix(context.metadata, prefix)])
-
-
-async def test_a_device_takes_one_key(context):
+async def test_enrollment_adds_no_metadata_key_per_device(context):
     numbers = await enroll_devices(context, {f"ap{i}": f"key{i}" for i in range(500)})
 
     assert await find_numbers(context, *numbers, "unknown") == numbers
-    assert await count_keys(context, LOOKUP_PREFIX) == 1
+    assert len(await context.metadata.read_range("a", "z")) < 30
 
 
 @pytest.mark.parametrize("has_equal_hashes", [False, True])
@@ -59,7 +53,7 @@ async def test_devices_are_found_after_each_kind_of_enrollment(
     context, monkeypatch, has_equal_hashes
 ):
     if has_equal_hashes:
-        monkeypatch.setattr(lookup, "_hash_names", lambda keys: np.zeros(len(keys), "u8"))
+        monkeypatch.setattr(names, "xxhash", SimpleNamespace(xxh32_intdigest=lambda *_: 0))
     await enroll_devices(context, {"old": "a", "keyless": None, "replaced": "b"})
     assert await find_numbers(context, "old", "new") == {"old": 0}
 
@@ -76,16 +70,3 @@ async def test_devices_are_found_after_each_kind_of_enrollment(
     for name in "abcde":
         with pytest.raises(InputError, match="belongs to device"):
             await enroll_devices(context, {"other": name})
-
-
-async def test_cached_pages_of_replaced_metadata_are_dropped(context):
-    await enroll_devices(context, {"first": None})
-    [counts] = await context.metadata.read([context.devices.counts.key])
-    await enroll_devices(context, {"lost": None})
-    assert await find_numbers(context, "lost") == {"lost": 1}
-
-    pages = get_lookup_key(1), get_prefix_end(LOOKUP_PREFIX)
-    await context.metadata.transact({}, {counts.key: counts.value}, [pages])
-    await enroll_devices(context, {"later": None})
-
-    assert await find_numbers(context, "first", "lost", "later") == {"first": 0, "later": 1}
