@@ -108,11 +108,11 @@ with (timer := Timer()).run(), table.open_snapshot() as snapshot:
     for _ in snapshot.read_chunks():
         pass
 report("checkpoint", timer)
-del table, snapshot
+table = snapshot = None
 shutil.rmtree(directory)
 table = RecordTable(directory)
 report("rebuild", load_table(ACTIVE))
-del table
+table = None
 with (timer := Timer()).run():
     RecordTable(directory).get_position()
 report("first open", timer)
