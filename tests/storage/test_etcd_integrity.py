@@ -19,7 +19,7 @@ from sparsefed.cluster.etcd.database_file import (
     list_spans,
 )
 from sparsefed.cluster.node.runtime import Node
-from sparsefed.coordinator.devices.split_keys import list_split_keys
+from sparsefed.coordinator.migration.split_keys import list_split_keys
 from sparsefed.storage.checksummed_store import FORMAT_KEY
 from sparsefed.storage.etcd_store import EtcdBackend, EtcdStore
 from sparsefed.storage.etcd_verification import CorruptMemberError, scrub_member

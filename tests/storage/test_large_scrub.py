@@ -13,7 +13,7 @@ from aetcd.rpc import rpc_pb2
 from sparsefed.cluster.config.cluster_config import create_operator_client
 from sparsefed.cluster.etcd import database_file, monitor
 from sparsefed.cluster.node.runtime import Node
-from sparsefed.coordinator.devices.split_keys import list_split_keys
+from sparsefed.coordinator.migration.split_keys import list_split_keys
 from sparsefed.storage.etcd_history import is_history_outvoted
 from sparsefed.storage.etcd_store import EtcdStore
 from sparsefed.storage.etcd_verification import (

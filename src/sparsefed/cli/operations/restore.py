@@ -90,7 +90,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     with spool_archive(arguments.file) as path:
         if arguments.verify_only:
             keyless_ids = set(revoked_ids) - dict(revoked_keys).keys()
-            view = decode_view(verify_backup(path, keyless_ids).header)
+            view = decode_view(verify_backup(path, keyless_ids).contents.header)
             print(f"{arguments.file} is intact. It holds {describe_backup(view)}.")
             return 0
         with connect_operator(arguments) as client:

@@ -35,7 +35,7 @@ from sparsefed.cluster.etcd.unready_reasons import describe_missing_quorum, desc
 from sparsefed.cluster.etcd.versions import has_peer_timeouts
 from sparsefed.cluster.node.checksummed_json import CorruptFileError
 from sparsefed.cluster.node.runtime import Node
-from sparsefed.coordinator.devices.split_keys import list_split_keys
+from sparsefed.coordinator.migration.split_keys import list_split_keys
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
 from sparsefed.storage.etcd_client import EtcdClient
 from sparsefed.storage.etcd_store import EtcdStore

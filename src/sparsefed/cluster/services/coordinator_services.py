@@ -59,6 +59,7 @@ from sparsefed.operations.node import NodeInterface
 from sparsefed.operations.simulation_api import list_simulation_routes
 from sparsefed.process.cores import count_usable_cores
 from sparsefed.process.threads import set_thread_count
+from sparsefed.storage.blobs import BlobUnavailableError
 from sparsefed.storage.metadata import MetadataStore, MetadataUnavailableError
 
 _RETRY_SECONDS = 0.05
@@ -144,7 +145,7 @@ async def _initialize_cluster(
 
     while node.life_cycle.phase not in INITIALIZED_PHASES:
         try:
-            await migrate_metadata(context.metadata, config.uses_etcd, node.set_migration_reason)
+            await migrate_metadata(context.metadata, context.blobs, config.uses_etcd, node.set_migration_reason)
             await certificates.drop_revoked_authorities()
             await check_secret(node, credentials)
             await credentials.encrypt_plain_values()
@@ -159,7 +160,7 @@ async def _initialize_cluster(
                 await record_first_configuration(context.metadata, interface, cluster_time)
             node.life_cycle.apply_event(Event.CONFIGURATION_CHECKED)
             return
-        except MetadataUnavailableError:
+        except (MetadataUnavailableError, BlobUnavailableError):
             await asyncio.sleep(_RETRY_SECONDS)
         except InputError as error:
             raise FatalNodeError(f"{config.directory}: {error}") from error

@@ -1,17 +1,24 @@
 """Converts the device records of releases before 0.4.0, in a cluster and in a backup alike."""
 
 from sparsefed.coordinator.devices.flat_records import FlatRecord
-from sparsefed.coordinator.devices.records import DeviceRecord, decode_record
+from sparsefed.coordinator.devices.records import encode_record
 from sparsefed.coordinator.state.records import decode_value
 from sparsefed.protocol.messages import UNIT_ID_BYTES, compute_digest
 
+DEVICE_PREFIX = "device/"
+"""Those releases stored each record under a key of its own."""
+INDEX_PREFIXES = ("device_id/", "factory/", "lookup/")
+"""Their indices of the devices' IDs and factory keys."""
 
-def convert_record(value: bytes) -> DeviceRecord:
-    """Return the record that any release has stored as `value`."""
-    if value.startswith(FlatRecord.FORMAT_VERSION):
-        flat = decode_value(FlatRecord, value)
-        return flat.to_record().replace_enrollment(unit_id=_derive_unit_id(flat))
-    return decode_record(value)
+
+def get_device_key(device_number: int) -> str:
+    return f"{DEVICE_PREFIX}{device_number:010}"
+
+
+def convert_record(value: bytes) -> bytes:
+    """Return the current encoding of the record that an earlier release has stored as `value`."""
+    flat = decode_value(FlatRecord, value)
+    return encode_record(flat.to_record().replace_enrollment(unit_id=_derive_unit_id(flat)))
 
 
 def _derive_unit_id(record: FlatRecord) -> bytes:

@@ -7,8 +7,9 @@ reads any other record. Metadata without `MetadataFormat` is empty or of a relea
    therefore cannot stop a cluster that still runs an earlier release.
 2. Begin: take the control record away, without which no earlier release serves or leads, and
    raise the membership's format, with which none starts.
-3. Convert the devices, in batches.
-4. Delete the obsolete keys, and write the records that replace the control record.
+3. Move the devices to blobs, in batches. One transaction stores a blob's pointer and deletes the
+   keys that it holds, so a request that an earlier release has begun is in the blob, or fails.
+4. Start the record log from those blobs, and write the records that replace the control record.
 
 Each transaction compares and advances `MetadataFormat`, which says what comes next. So any node
 can continue after a kill, several can try at once, and one that was paused commits nothing.
@@ -21,16 +22,10 @@ import msgspec
 import structlog
 from msgspec.structs import replace
 
-from sparsefed.coordinator.devices.keys import (
-    DEVICE_PREFIX,
-    LOOKUP_PREFIX,
-    get_device_key,
-    get_lookup_key,
-)
-from sparsefed.coordinator.devices.lookup import create_page_puts
-from sparsefed.coordinator.devices.records import encode_record
+from sparsefed.coordinator.devices.log_checkpoints import read_next_chunk_version, write_first_chunk
+from sparsefed.coordinator.devices.log_pages import start_log
 from sparsefed.coordinator.migration.control import CONTROL_KEY, convert_control
-from sparsefed.coordinator.migration.devices import convert_record
+from sparsefed.coordinator.migration.devices import INDEX_PREFIXES, convert_record, get_device_key
 from sparsefed.coordinator.migration.formats import (
     FORMAT_KEY,
     INCARNATION_VALUE,
@@ -38,8 +33,9 @@ from sparsefed.coordinator.migration.formats import (
     MetadataFormat,
 )
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY, decode_value, encode_value
+from sparsefed.coordinator.state.transactions import Transaction
 from sparsefed.errors import InputError
-from sparsefed.storage.blobs import get_incarnation_key
+from sparsefed.storage.blobs import BlobPointer, BlobStore, get_incarnation_key
 from sparsefed.storage.metadata import (
     Entry,
     KeyRange,
@@ -47,11 +43,11 @@ from sparsefed.storage.metadata import (
     MetadataUnavailableError,
     get_key_range,
     get_prefix_end,
+    scan_prefix,
 )
 
-OBSOLETE_PREFIXES = ("device_id/", "factory/")
-"""Releases before 0.3.0 indexed the devices with one key per ID and per factory key."""
-
+_CHUNK_PREFIX = "cluster/migration/"
+# A transaction compares each record of a batch.
 _BATCH_SIZE = 2000
 # After a conflict, which means that another node is doing the same work.
 _BACKOFF_SECONDS = 1.0
@@ -61,7 +57,7 @@ _logger = structlog.get_logger()
 
 
 async def migrate_metadata(
-    metadata: MetadataStore, uses_etcd: bool, report_state: Callable[[str], object] = str
+    metadata: MetadataStore, blobs: BlobStore, uses_etcd: bool, report_state: Callable[[str], object] = str
 ) -> None:
     """Return once `metadata` has `METADATA_FORMAT`. Raise InputError if it has a later one.
 
@@ -84,7 +80,7 @@ async def migrate_metadata(
             report_state("")
             return
         report_state(f"migrating the metadata, at device {progress.batch_index * _BATCH_SIZE:,}")
-        if not await _run_step(metadata, entry, progress, progress.batch_index):
+        if not await _run_step(metadata, blobs, entry, progress, progress.batch_index):
             await asyncio.sleep(_BACKOFF_SECONDS if progress.batch_index else 0)
 
 
@@ -123,29 +119,43 @@ async def _list_unregistered_names(metadata: MetadataStore, names: list[str]) ->
 
 
 async def _run_step(
-    metadata: MetadataStore, entry: Entry, progress: MetadataFormat, batch_index: int
+    metadata: MetadataStore,
+    blobs: BlobStore,
+    entry: Entry,
+    progress: MetadataFormat,
+    batch_index: int,
 ) -> bool:
     """Return False after a conflict."""
     first_number = batch_index * _BATCH_SIZE
     start, end = map(get_device_key, (first_number, first_number + _BATCH_SIZE))
-    comparisons, delete_ranges = {FORMAT_KEY: entry.revision}, list[KeyRange]()
-    if entries := await metadata.read_range(start, end):
-        devices = {
-            int(item.key.removeprefix(DEVICE_PREFIX)): convert_record(item.value)
-            for item in entries
-        }
-        puts = create_page_puts(batch_index, devices)
-        for item, record in zip(entries, devices.values(), strict=True):
-            # A request that a node of an earlier release has begun may still commit.
-            comparisons[item.key], puts[item.key] = item.revision, encode_record(record)
-        puts[FORMAT_KEY] = encode_value(replace(progress, batch_index=batch_index + 1))
-    else:
-        puts = {FORMAT_KEY: encode_value(MetadataFormat(METADATA_FORMAT))}
-        if progress.control:
-            puts |= convert_control(progress.control)
-        delete_ranges = [(prefix, get_prefix_end(prefix)) for prefix in OBSOLETE_PREFIXES]
-        delete_ranges.append((get_lookup_key(batch_index), get_prefix_end(LOOKUP_PREFIX)))
-    is_committed = await metadata.transact(comparisons, puts, delete_ranges) is not None
-    if is_committed and not entries and progress.control:
+    transaction = Transaction({FORMAT_KEY: entry.revision})
+    if not (entries := await metadata.read_range(start, end)):
+        return await _finish_migration(metadata, transaction, progress)
+    transaction.comparisons |= {item.key: item.revision for item in entries}
+    transaction.delete_ranges.append((start, end))
+    transaction.puts[FORMAT_KEY] = encode_value(replace(progress, batch_index=batch_index + 1))
+    if progress.control:  # Otherwise these are of an interrupted restore, which is repeated.
+        if entries[-1].key != get_device_key(first_number + len(entries) - 1):
+            raise InputError(f"the metadata lacks a device record before {entries[-1].key!r}")
+        values = [convert_record(item.value) for item in entries]
+        blob = await write_first_chunk(metadata, blobs, first_number, values)
+        transaction.compare_replicas(blob)
+        transaction.puts[f"{_CHUNK_PREFIX}{batch_index:010}"] = msgspec.msgpack.encode(blob)
+    return await transaction.commit(metadata)
+
+
+async def _finish_migration(
+    metadata: MetadataStore, transaction: Transaction, progress: MetadataFormat
+) -> bool:
+    transaction.puts[FORMAT_KEY] = encode_value(MetadataFormat(METADATA_FORMAT))
+    prefixes = _CHUNK_PREFIX, *INDEX_PREFIXES
+    transaction.delete_ranges += [(prefix, get_prefix_end(prefix)) for prefix in prefixes]
+    if progress.control:
+        transaction.puts |= convert_control(progress.control)
+    entries = scan_prefix(metadata, _CHUNK_PREFIX)
+    if chunks := [msgspec.msgpack.decode(item.value, type=BlobPointer) async for item in entries]:
+        await start_log(metadata, transaction, chunks)
+    is_committed = await transaction.commit(metadata)
+    if is_committed and progress.control:
         _logger.info("migration_finished", format_version=METADATA_FORMAT)
     return is_committed

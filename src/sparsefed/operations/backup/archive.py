@@ -1,7 +1,8 @@
 """The backup file: a signature, the format version, and frames.
 
 A frame is its size (little-endian u64), one MessagePack part, and the XXH3-128 of the file up to
-there. The header comes first, then the blobs, then the entries. An empty frame ends the file.
+there. The parts are in the order in which they were read: the device records, the header, the
+receipts, the blobs and the entries. An empty frame ends the file.
 """
 
 import itertools
@@ -18,9 +19,10 @@ import msgspec
 import xxhash
 
 from sparsefed.coordinator.migration.control import convert_header_values
+from sparsefed.coordinator.migration.devices import DEVICE_PREFIX, INDEX_PREFIXES, convert_record
 from sparsefed.errors import InputError
 from sparsefed.files import get_descriptor_path
-from sparsefed.operations.backup.messages import BackupHeader, BackupPart
+from sparsefed.operations.backup.messages import BackupHeader, BackupPart, EntryBatch, RecordBatch
 from sparsefed.process.output_files import STANDARD_STREAM, write_output
 
 _SIGNATURE = b"sparsefed backup"
@@ -29,7 +31,7 @@ _COMPRESSION_SIGNATURES = (b"\x1f\x8b", b"BZh", b"\xfd7zXZ", b"(\xb5/\xfd", b"\x
 # No checksum covers the version, so any two differ in two bits.
 _FORMAT_VERSION = b"\x07"
 _EARLIER_FORMAT_VERSIONS = (b"\x01", b"\x02", b"\x04")
-"""They have the same frames. `coordinator.migration` converts their records."""
+"""They have the same frames, but start with the header, and have the records among the entries."""
 _FRAME_SIZE = struct.Struct("<Q")
 
 
@@ -85,7 +87,7 @@ def read_archive(path: Path) -> Iterator[BackupPart]:
             raise InputError(f"{path} is compressed; decompress it into a file or a pipe")
         if signature != _SIGNATURE:
             raise InputError(f"{path} is damaged, or was not written by 'sparsefed backup'")
-        if file.read(1) not in (_FORMAT_VERSION, *_EARLIER_FORMAT_VERSIONS):
+        if (version := file.read(1)) not in (_FORMAT_VERSION, *_EARLIER_FORMAT_VERSIONS):
             raise InputError(f"{path} is damaged, or was written by a later release")
         checksum, file_size = xxhash.xxh3_128(), path.stat().st_size
         while True:
@@ -101,6 +103,24 @@ def read_archive(path: Path) -> Iterator[BackupPart]:
             if not size:
                 return
             part = msgspec.msgpack.decode(data, type=BackupPart)
-            if isinstance(part, BackupHeader):
-                part = msgspec.structs.replace(part, values=convert_header_values(part.values))
-            yield part
+            yield from [part] if version == _FORMAT_VERSION else _convert_part(part)
+
+
+def _convert_part(part: BackupPart) -> Iterator[BackupPart]:
+    """Yield a part of an earlier release in the current format."""
+    if isinstance(part, BackupHeader):
+        yield msgspec.structs.replace(part, values=convert_header_values(part.values))
+    elif isinstance(part, EntryBatch):
+        values, records = {}, {}
+        for key, value in part.values.items():
+            if key.startswith(DEVICE_PREFIX):
+                records[int(key.removeprefix(DEVICE_PREFIX))] = convert_record(value)
+            elif not key.startswith(INDEX_PREFIXES):
+                values[key] = value
+        yield EntryBatch(values)
+        # The numbers of one run all have the same distance from their index.
+        for _, run in itertools.groupby(enumerate(records), lambda item: item[1] - item[0]):
+            numbers = [number for _, number in run]
+            yield RecordBatch(numbers[0], [records[number] for number in numbers])
+    else:
+        yield part

@@ -1,27 +1,112 @@
-"""Makes device records that were read earlier consistent with a backup's segments.
+"""Turns a backup's device records into those with which the restored cluster starts.
 
-One read of all records would stall etcd for a large fleet. An old record is harmless, like every
-record after a restore, unless it lacks the acknowledgement of an update that the backup holds.
+The records are read in pages, before the head and the segments. An old record is harmless, like
+every record after a restore, unless it lacks the acknowledgement of an update that the backup
+holds, or the revocation that a later replacement of its device implies. Only the few records that
+may need a change are decoded. The hashes in their summary rows select them.
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 
-from sparsefed.coordinator.devices.keys import DEVICE_PREFIX
-from sparsefed.coordinator.devices.records import Receipt, decode_record, encode_record
+import numpy as np
+from numpy.typing import NDArray
+
+from sparsefed.coordinator.devices.names import hash_device_id, hash_key_selector
+from sparsefed.coordinator.devices.records import (
+    DeviceRecord,
+    Receipt,
+    decode_record,
+    encode_record,
+)
+from sparsefed.coordinator.devices.revocations import ContestedExchange, Revocation
+from sparsefed.coordinator.devices.summary_row import REVOKED, SUMMARY_BYTES, SUMMARY_DTYPE
+from sparsefed.operations.backup.messages import RECORD_PAGE_SIZE, RecordBatch
+from sparsefed.operations.backup.revocation_history import RevocationHistory
+from sparsefed.protocol.factory_proof import compute_key_selector
 
 
-def create_device_entries(
-    values: Mapping[str, bytes], receipts: Mapping[int, Receipt]
-) -> dict[str, bytes]:
-    """Return the records `values` with `receipts`."""
-    entries = dict(values)
-    for key, value in values.items():
-        number, record = int(key.removeprefix(DEVICE_PREFIX)), decode_record(value)
-        if (
-            receipt := receipts.get(number)
-        ) and receipt.sequence > record.progress.receipt.sequence:
-            record = record.replace_progress(
-                receipt=receipt, selected_version=None, acknowledged_version=receipt.base_version
-            )
-            entries[key] = encode_record(record)
-    return entries
+def read_summaries(batch: RecordBatch) -> NDArray[np.void]:
+    return np.frombuffer(b"".join([value[:SUMMARY_BYTES] for value in batch.values]), SUMMARY_DTYPE)
+
+
+def join_batches(batches: Iterable[RecordBatch]) -> Iterator[RecordBatch]:
+    """Return the same consecutive records in pages of `RECORD_PAGE_SIZE`."""
+    first_number, values = 0, list[bytes]()
+    for batch in batches:
+        values += batch.values
+        while len(values) >= RECORD_PAGE_SIZE:
+            yield RecordBatch(first_number, values[:RECORD_PAGE_SIZE])
+            first_number, values = first_number + RECORD_PAGE_SIZE, values[RECORD_PAGE_SIZE:]
+    if values:
+        yield RecordBatch(first_number, values)
+
+
+class RecordEditor:
+    """Pass all batches to `index_records`, and then all to `edit_records`."""
+
+    def __init__(
+        self,
+        history: RevocationHistory,
+        receipts: Mapping[int, Receipt],
+        id_hashes: NDArray[np.uint32],
+        revoked_ids: Collection[str],
+    ) -> None:
+        """`id_hashes` are those of all records. The operator has named `revoked_ids`."""
+        self.device_numbers: dict[str, int] = {}
+        """The current number of each ID that is revoked, named or used twice, among others."""
+        self._history = history
+        self._receipts = receipts
+        self._revoked_ids = revoked_ids
+        id_hashes.sort()
+        names = [*revoked_ids, *(item.device_id for item in history.revocations)]
+        self._id_hashes = {*id_hashes[1:][id_hashes[1:] == id_hashes[:-1]].tolist()}
+        self._id_hashes.update(map(hash_device_id, names))
+        digests = filter(None, (item.factory_key_digest for item in history.revocations))
+        self._key_hashes = {hash_key_selector(compute_key_selector(item)) for item in digests}
+
+    def index_records(self, batches: Iterable[RecordBatch]) -> None:
+        for batch in batches if self._id_hashes else ():
+            for number, record in self._decode_candidates(batch):
+                self._history.add_record(number, record)
+                # The replacement of a revoked device has the same ID and a higher number.
+                self.device_numbers[record.enrollment.device_id] = number
+
+    def edit_records(
+        self, batch: RecordBatch, exchanges: Mapping[int, list[ContestedExchange]]
+    ) -> RecordBatch:
+        values = list(batch.values)
+        for number, record in self._decode_candidates(batch, self._receipts, exchanges):
+            device_id, receipt = record.enrollment.device_id, self._receipts.get(number)
+            if receipt and receipt.sequence > record.progress.receipt.sequence:
+                version = receipt.base_version
+                record = record.replace_progress(
+                    receipt=receipt, selected_version=None, acknowledged_version=version
+                )
+            is_replaced = number != self.device_numbers.get(device_id, number)
+            if self._history.decide_revocation(
+                Revocation.from_record(number, record),
+                was_revoked=record.enrollment.revoked or is_replaced,
+                is_named=device_id in self._revoked_ids,
+            ):
+                record = record.replace_enrollment(revoked=True)
+            for exchange in exchanges.get(number, ()):
+                record = exchange.apply_to_record(record)
+            values[number - batch.first_number] = encode_record(record)
+        return RecordBatch(batch.first_number, values)
+
+    def _decode_candidates(
+        self, batch: RecordBatch, *other_numbers: Mapping[int, object]
+    ) -> Iterator[tuple[int, DeviceRecord]]:
+        rows = read_summaries(batch)
+        numbers = range(batch.first_number, batch.first_number + len(rows))
+        is_candidate = (rows["flags"] & REVOKED).astype(bool)
+        columns: list[tuple[Collection[int], Iterable[int]]] = [
+            (self._id_hashes, rows["id_hash"].tolist()),
+            (self._key_hashes, rows["key_hash"].tolist()),
+            *((selected, numbers) for selected in other_numbers),
+        ]
+        for selected, column in columns:
+            if selected:
+                is_candidate |= np.fromiter(map(selected.__contains__, column), bool, len(rows))
+        for index in np.flatnonzero(is_candidate).tolist():
+            yield numbers[index], decode_record(batch.values[index])

@@ -13,7 +13,7 @@ from sparsefed.storage.blobs import MAXIMUM_BLOB_BYTES, BlobPointer
 BATCH_BYTES = 4 << 20
 """A batch ends with the item that reaches this size. etcd accepts transactions of 10 MiB."""
 MAXIMUM_PART_BYTES = MAXIMUM_BLOB_BYTES + 2 * BATCH_BYTES
-RECORD_PAGE_SIZE = 2000
+RECORD_PAGE_SIZE = 8192
 
 
 class BackupHeader(msgspec.Struct, frozen=True, tag="header"):
@@ -37,7 +37,20 @@ class EntryBatch(msgspec.Struct, frozen=True, tag="entries"):
     values: dict[str, bytes]
 
 
-BackupPart = BackupHeader | BlobBatch | EntryBatch
+class RecordBatch(msgspec.Struct, frozen=True, tag="records"):
+    """Encoded records of consecutive devices."""
+
+    first_number: int
+    values: list[bytes]
+
+
+class ReceiptBatch(msgspec.Struct, frozen=True, tag="receipts"):
+    """`BackupContents.receipts`, which the records before it may lack."""
+
+    receipts: dict[int, Receipt]
+
+
+BackupPart = RecordBatch | BackupHeader | ReceiptBatch | BlobBatch | EntryBatch
 
 
 class BackupContents(msgspec.Struct, frozen=True):
@@ -74,6 +87,8 @@ class RestoreRequest(msgspec.Struct, frozen=True):
     """In the last request: the revocations that the cluster has not recorded yet."""
     site_changes: dict[str, dict[str, Any]] = {}
     """Fields of `SiteSettings`, by site."""
+    chunks: tuple[BlobPointer, ...] = ()
+    """In the last request: the blobs with the device records, in the order of their numbers."""
 
 
 class EntryRequest(msgspec.Struct, frozen=True):

@@ -1,18 +1,22 @@
 """Writes a backup into an empty cluster. Every step can be repeated, on any node.
 
 The first transaction deletes the settings, without which no node serves or leads, and the last one
-writes them together with a new epoch. All others compare the restore's own record.
+writes them together with a new epoch and a new record log. All others compare the restore's own
+record.
 """
 
 import asyncio
 import dataclasses
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
 from sparsefed.budget.settings import apply_changes
 from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS
 from sparsefed.coordinator.devices.keys import DEVICE_COUNTS_KEY
+from sparsefed.coordinator.devices.log_checkpoints import read_next_chunk_version, write_first_chunk
+from sparsefed.coordinator.devices.log_format import CHUNK_SIZE
+from sparsefed.coordinator.devices.log_pages import start_log
 from sparsefed.coordinator.devices.records import (
     DeviceCounts,
 )
@@ -50,6 +54,7 @@ from sparsefed.errors import InputError
 from sparsefed.operations.backup.messages import (
     BackupHeader,
     EntryRequest,
+    RecordBatch,
     RestoreRequest,
     compute_credential_digest,
 )
@@ -57,10 +62,11 @@ from sparsefed.operations.backup.sites import restore_sites
 from sparsefed.operations.node import NodeInterface
 from sparsefed.protocol.manifest_transfer import decompress_manifest
 from sparsefed.storage.blob_directory import KEY_PATTERN
-from sparsefed.storage.blobs import get_blob_version, is_intact
+from sparsefed.storage.blobs import BlobPointer, get_blob_version, is_intact
 from sparsefed.storage.metadata import Entry, MetadataUnavailableError, get_key_range
 
 _CONCURRENT_WRITE_COUNT = 16
+_INTERRUPTION_MESSAGE = "a node restarted or another restore began; repeat the restore"
 _COPY_REMEDY = (
     "Copy the newest configuration directory of the backup's cluster to every node, and start "
     "them with empty data directories"
@@ -139,13 +145,18 @@ class Restorer:
         await asyncio.gather(*(write_remaining() for _ in range(_CONCURRENT_WRITE_COUNT)))
         return incarnations
 
+    async def write_records(self, restore_id: str, batch: RecordBatch) -> BlobPointer:
+        await self._read_comparisons(restore_id)
+        if len(batch.values) > CHUNK_SIZE:
+            raise InputError(f"the request has more than {CHUNK_SIZE:,} device records")
+        blobs = self._context.blobs
+        return await write_first_chunk(self._metadata, blobs, batch.first_number, batch.values)
+
     async def write_entries(self, restore_id: str, request: EntryRequest) -> None:
-        values = select_values(
-            request.values, BackupPolicy.COPIED, BackupPolicy.PAGED, BackupPolicy.DERIVED
-        )
+        values = select_values(request.values, BackupPolicy.COPIED)
         comparisons = request.incarnations | await self._read_comparisons(restore_id)
         if not await self._metadata.transact(comparisons, values):
-            raise InputError("a node restarted or another restore began; repeat the restore")
+            raise InputError(_INTERRUPTION_MESSAGE)
 
     async def finish_restore(self, request: RestoreRequest) -> None:
         entry, settings, secrets = await self._metadata.read(
@@ -157,8 +168,25 @@ class Restorer:
         for page in request.revocation_pages:  # After a conflict, the last transaction fails too.
             await self._metadata.transact(comparisons, create_page_puts(page))
         comparisons[SECRETS_KEY] = secrets.revision if secrets else 0
-        if not await self._metadata.transact(comparisons, await self._create_final_values(request)):
+        incarnations = await self._check_chunks(request.chunks)
+        puts = await self._create_final_values(request)
+        transaction = Transaction(comparisons | incarnations, puts)
+        await start_log(self._metadata, transaction, request.chunks)
+        if not await transaction.commit(self._metadata):
             await self.finish_restore(request)
+
+    async def _check_chunks(self, chunks: Sequence[BlobPointer]) -> dict[str, int]:
+        """Return the comparisons of their replicas. Raise InputError if those no longer hold."""
+        incarnations = dict[str, int]()
+        for chunk in chunks:
+            merge_incarnations(incarnations, chunk.get_comparisons())
+        entries = await self._metadata.read(list(incarnations)) if incarnations else []
+        version = await read_next_chunk_version(self._metadata)
+        if [entry and entry.revision for entry in entries] != list(incarnations.values()) or any(
+            get_blob_version(chunk.key) != version for chunk in chunks
+        ):
+            raise InputError(_INTERRUPTION_MESSAGE)
+        return incarnations
 
     async def _read_comparisons(self, restore_id: str) -> dict[str, int]:
         """Return comparisons that hold only while the restore `restore_id` is in progress."""

@@ -45,10 +45,11 @@ class BackupRoutes:
             web.put(backup_path, self._begin_backup),
             web.post(backup_path + "/blobs", self._read_blobs),
             web.get(backup_path + r"/contents/{number:\d{1,10}}", self._read_contents),
-            web.get(backup_path + r"/devices/{number:\d{1,10}}", self._read_page),
+            web.post(backup_path + "/devices", self._read_page),
             web.delete(backup_path, self._end_backup),
             web.post(restore_path + "/begin", self._begin_restore),
             web.post(restore_path + "/{id}/blobs", self._write_blobs),
+            web.post(restore_path + "/{id}/records", self._write_records),
             web.post(restore_path + "/{id}/entries", self._write_entries),
             web.post(restore_path + "/finish", self._finish_restore),
             web.get(restore_path + "/restricted-overlap", self._get_restricted_overlap),
@@ -90,9 +91,11 @@ class BackupRoutes:
 
     async def _read_page(self, request: web.Request) -> web.StreamResponse:
         await self._renew_hold(request)
-        first = int(request.match_info["number"])
+        first = await _read_request(request, int)
         numbers = range(first, first + messages.RECORD_PAGE_SIZE)
-        return await _send_response(request, await self._context.devices.export_range(numbers))
+        rows = await self._context.log.read(lambda table: table.read_rows(numbers))
+        values = [value for _, value in filter(None, rows)]
+        return await _send_response(request, messages.RecordBatch(first, values))
 
     async def _end_backup(self, request: web.Request) -> web.StreamResponse:
         """The request has the header's `configuration` if the backup is complete."""
@@ -115,6 +118,11 @@ class BackupRoutes:
         body = await _read_request(request, messages.BlobBatch)
         incarnations = await self._restorer.write_blobs(request.match_info["id"], body.blobs)
         return await _send_response(request, incarnations)
+
+    async def _write_records(self, request: web.Request) -> web.StreamResponse:
+        body = await _read_request(request, messages.RecordBatch)
+        pointer = await self._restorer.write_records(request.match_info["id"], body)
+        return await _send_response(request, pointer)
 
     async def _write_entries(self, request: web.Request) -> web.StreamResponse:
         body = await _read_request(request, messages.EntryRequest)

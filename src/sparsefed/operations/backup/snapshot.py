@@ -14,6 +14,7 @@ from sparsefed.coordinator.models.live_blobs import (
     list_required_blobs,
 )
 from sparsefed.coordinator.models.records import BlobHold, Segment, StagedUpdate, VersionRecord
+from sparsefed.coordinator.models.segments import select_accepted
 from sparsefed.coordinator.models.version_archive import read_archives
 from sparsefed.coordinator.state import records
 from sparsefed.coordinator.state.cluster_secrets import read_secrets
@@ -56,6 +57,8 @@ async def read_contents(
 ) -> BackupContents:
     """Return the state at the current head, with the acknowledgements since `start_version`."""
     view, values = await _read_snapshot(context)
+    watermarks = compute_watermarks(values)
+    values = await _filter_segments(context, values, min(start_version, watermarks[SEGMENT_KIND]))
     updates = list_updates(values, start_version, view.head.version)
     if (expired_version := find_incomplete_version(values, updates)) is not None:
         raise InputError(f"the backup stalled until version {expired_version} expired; repeat it")
@@ -64,7 +67,6 @@ async def read_contents(
     secret = (await read_secrets(context)).current
     digest = compute_credential_digest(secret, node.device_authority_certificate)
     header_values = select_values(values, BackupPolicy.HEADER)
-    watermarks = compute_watermarks(values)
     first_segment_key = get_segment_prefix(watermarks[SEGMENT_KIND])
     return BackupContents(
         BackupHeader(backup_id, view.time, digest, header_values, configuration, VERSION_CODE),
@@ -80,6 +82,21 @@ async def read_contents(
             for item in items
         },
     )
+
+
+async def _filter_segments(
+    context: CoordinatorContext, values: dict[str, bytes], first_version: int
+) -> dict[str, bytes]:
+    """Keep only the accepted updates from `first_version` on, because a backup has no log."""
+    first_key = get_segment_prefix(first_version)
+    others = {key: value for key, value in values.items() if not key.startswith(SEGMENT_PREFIX)}
+    segments = {
+        key: records.decode_value(Segment, value)
+        for key, value in values.items()
+        if key not in others and key >= first_key
+    }
+    accepted = await select_accepted(context.log, segments, needs_witness=True)
+    return others | {key: records.encode_value(segment) for key, segment in accepted.items()}
 
 
 def list_updates(values: Mapping[str, bytes], first_version: int, head_version: int) -> Updates:

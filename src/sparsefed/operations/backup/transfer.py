@@ -26,7 +26,7 @@ from sparsefed.coordinator.state.records import ConfigurationState
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.errors import InputError
 from sparsefed.operations.backup.archive import read_archive, write_archive
-from sparsefed.operations.backup.devices import create_device_entries
+from sparsefed.operations.backup.devices import RecordEditor, join_batches
 from sparsefed.operations.backup.messages import (
     BATCH_BYTES,
     RECORD_PAGE_SIZE,
@@ -37,9 +37,12 @@ from sparsefed.operations.backup.messages import (
     DirectoryState,
     EntryBatch,
     EntryRequest,
+    ReceiptBatch,
+    RecordBatch,
     RestoreRequest,
 )
 from sparsefed.operations.backup.restore import count_devices, decode_view, merge_incarnations
+from sparsefed.operations.backup.revocation_history import RevocationHistory
 from sparsefed.operations.backup.verification import BackupIndex
 from sparsefed.operations.client import OperatorClient
 from sparsefed.operations.connection import (
@@ -48,6 +51,7 @@ from sparsefed.operations.connection import (
 )
 from sparsefed.operations.parallel_requests import post_in_parallel
 from sparsefed.process.output_files import STANDARD_STREAM
+from sparsefed.storage.blobs import BlobPointer
 
 ItemT = TypeVar("ItemT")
 
@@ -67,6 +71,12 @@ class RestoreResult(NamedTuple):
     """Those that were revoked because of the argument `revocations`."""
 
 
+class VerifiedBackup(NamedTuple):
+    contents: BackupIndex
+    history: RevocationHistory
+    editor: RecordEditor
+
+
 def create_backup(
     client: OperatorClient,
     path: Path,
@@ -80,22 +90,15 @@ def create_backup(
     start_version = client.request_binary("PUT", route, None, int)
     saved_configuration = None
     try:
-        contents = _download_contents(client, route, start_version)
-        if not count_devices(decode_view(contents.header)) and _has_devices(path):
-            raise InputError(
-                f"the cluster has no devices, so its backup would replace {path} with an empty "
-                "one. If the cluster has lost its disks, restore that file"
-            )
-        index = BackupIndex("the new backup", contents.header)
-        parts = index.verify_parts(_download_parts(client, route, contents))
-        write_archive(path, parts)
-        if (configuration := contents.header.configuration) and check_directory(configuration):
+        index = BackupIndex("the new backup")
+        write_archive(path, index.verify_parts(_download_parts(client, route, start_version, path)))
+        if (configuration := index.header.configuration) and check_directory(configuration):
             saved_configuration = configuration
     finally:
         # The hold then expires by itself, or a later backup has recorded its configuration.
         with contextlib.suppress(ClusterUnavailableError, ChangeConflictError):
             client.request_binary("DELETE", route, saved_configuration, object)
-    return decode_view(contents.header)
+    return decode_view(index.header)
 
 
 def restore_backup(
@@ -119,7 +122,7 @@ def restore_backup(
     revocations = [*revocations, *itertools.starmap(Revocation.from_factory_key, keys)]
     keyless_ids = revoked_ids - dict(keys).keys()
     revocations += map(Revocation.from_device_id, keyless_ids)
-    index = verify_backup(path, keyless_ids, report_repair, revocations)
+    index, history, editor = verify_backup(path, keyless_ids, report_repair, revocations, revoked_ids)
     header, model = index.header, index.values.get(MODEL_KEY)
     options = [header.backup_id, revoked_ids, changes, site_changes or {}, *keys]
     identity = msgspec.json.encode(options, order="sorted")
@@ -132,23 +135,31 @@ def restore_backup(
         return RestoreResult(view, was_complete=True)
     route, incarnations = f"/v1/restore/{request.restore_id}", dict[str, int]()
     exchanges = decode_exchanges(client.list_revocation_pages())
-    for part_type, parts in itertools.groupby(read_archive(path), type):
-        if part_type is BlobBatch:
-            for written in post_in_parallel(client, f"{route}/blobs", parts, dict[str, int]):
-                merge_incarnations(incarnations, written)
-        elif part_type is EntryBatch:
-            for part in cast(Iterator[EntryBatch], parts):
-                values = index.prepare_entries(part, revoked_ids, exchanges)
-                body = EntryRequest(values, incarnations)
-                client.request_binary("POST", f"{route}/entries", body, object)
-        elif cast(BackupHeader, next(parts)).backup_id != header.backup_id:
-            raise InputError(f"{path} was replaced during the restore")
-    history = index.revocation_history
+
+    def write_other_parts() -> Iterator[RecordBatch]:
+        """Yield the records, which an earlier release has put between the entries."""
+        for part_type, parts in itertools.groupby(read_archive(path), type):
+            if part_type is RecordBatch:
+                yield from cast(Iterator[RecordBatch], parts)
+            elif part_type is BlobBatch:
+                for written in post_in_parallel(client, f"{route}/blobs", parts, dict[str, int]):
+                    merge_incarnations(incarnations, written)
+            elif part_type is EntryBatch:
+                for values in map(index.prepare_entries, cast(Iterator[EntryBatch], parts)):
+                    if values:
+                        body = EntryRequest(values, incarnations)
+                        client.request_binary("POST", f"{route}/entries", body, object)
+            elif part_type is BackupHeader:
+                if cast(BackupHeader, next(parts)).backup_id != header.backup_id:
+                    raise InputError(f"{path} was replaced during the restore")
+
+    batches = (editor.edit_records(item, exchanges) for item in join_batches(write_other_parts()))
+    chunks = tuple(post_in_parallel(client, f"{route}/records", batches, BlobPointer))
     all_revocations = sorted(history.revocations, key=msgspec.json.encode)
     # The next backup must have every revocation that this restore has applied.
     stored = decode_pages(client.list_revocation_pages())
     pages = encode_pages([item for item in all_revocations if item not in stored])
-    request = replace(request, revocation_pages=tuple(pages))
+    request = replace(request, revocation_pages=tuple(pages), chunks=chunks)
     client.request_binary("POST", "/v1/restore/finish", request, object)
     return RestoreResult(view, False, all_revocations, history.later_revoked_ids)
 
@@ -158,15 +169,19 @@ def verify_backup(
     device_ids: Iterable[str] = (),
     report_repair: Callable[[str], None] = print,
     revocations: Iterable[Revocation] = (),
-) -> BackupIndex:
-    """Read all of `path`. Raise InputError if it cannot be restored or lacks a device."""
-    parts = read_archive(path)
-    if not isinstance(header := next(parts, None), BackupHeader):
-        raise InputError(f"{path} has no header")
-    index = BackupIndex(str(path), header, revocations)
-    for _ in index.verify_parts(parts):
+    revoked_ids: Collection[str] = (),
+) -> VerifiedBackup:
+    """Read all of `path`. Raise InputError if it cannot be restored or lacks one of `device_ids`.
+
+    The result's editor applies `revocations`, and revokes `device_ids` and `revoked_ids`.
+    """
+    index, required_ids = BackupIndex(str(path)), set(device_ids)
+    for _ in index.verify_parts(read_archive(path)):
         pass
-    if unknown_ids := set(device_ids) - index.device_numbers.keys():
+    history = index.create_history(revocations)
+    editor = index.create_editor(history, required_ids.union(revoked_ids))
+    editor.index_records(part for part in read_archive(path) if isinstance(part, RecordBatch))
+    if unknown_ids := required_ids - editor.device_numbers.keys():
         raise InputError(
             f"device {min(unknown_ids)!r} is not in the backup ({len(unknown_ids):,} such "
             "devices). One from a later 'enroll' has no valid secret. For a unit with a factory "
@@ -174,44 +189,59 @@ def verify_backup(
         )
     for repair in index.repairs:
         report_repair(repair)
-    return index
+    return VerifiedBackup(index, history, editor)
 
 
 def _has_devices(path: Path) -> bool:
     try:
-        header = None if path == STANDARD_STREAM else next(read_archive(path), None)
+        part = None if path == STANDARD_STREAM else next(read_archive(path), None)
     except (FileNotFoundError, InputError):
         return False
-    return isinstance(header, BackupHeader) and count_devices(decode_view(header)) > 0
-
-
-def _download_contents(client: OperatorClient, route: str, start_version: int) -> BackupContents:
-    """Read the devices before the head, so that no record refers to a later version."""
-    # These come first, so that the device records show the effect of each.
-    pages = {PAGE_PREFIX + compute_page_name(item): item for item in client.list_revocation_pages()}
-    devices: dict[str, bytes] = {}
-    while True:
-        path = f"{route}/devices/{len(devices)}"
-        devices |= (page := client.request_binary("GET", path, None, dict[str, bytes]))
-        if len(page) == RECORD_PAGE_SIZE:
-            continue
-        path = f"{route}/contents/{start_version}"
-        contents = client.request_binary("GET", path, None, BackupContents)
-        device_count = count_devices(decode_view(contents.header))
-        if max(contents.receipts, default=-1) < device_count == len(devices):  # None has enrolled.
-            entries = create_device_entries(devices, contents.receipts)
-            return replace(contents, values=contents.values | pages | entries)
+    if isinstance(part, BackupHeader):
+        return count_devices(decode_view(part)) > 0
+    return isinstance(part, RecordBatch)
 
 
 def _download_parts(
-    client: OperatorClient, route: str, contents: BackupContents
+    client: OperatorClient, route: str, start_version: int, path: Path
 ) -> Iterator[BackupPart]:
-    yield contents.header
+    """Read the devices before the head, so that no record refers to a later version."""
+    # These come first, so that the device records show the effect of each.
+    pages = {PAGE_PREFIX + compute_page_name(item): item for item in client.list_revocation_pages()}
+    record_count = 0
+    while True:
+        for records in _download_records(client, route, record_count):
+            record_count += len(records.values)
+            yield records
+        url = f"{route}/contents/{start_version}"
+        contents = client.request_binary("GET", url, None, BackupContents)
+        device_count = count_devices(decode_view(contents.header))
+        if max(contents.receipts, default=-1) < device_count == record_count:  # None has enrolled.
+            break
+    if not device_count and _has_devices(path):
+        raise InputError(
+            f"the cluster has no devices, so its backup would replace {path} with an empty "
+            "one. If the cluster has lost its disks, restore that file"
+        )
+    yield from (contents.header, ReceiptBatch(contents.receipts))
     batches = _split_batches(contents.pointers, lambda item: item.size, _BLOB_BATCH_SIZE)
     yield from post_in_parallel(client, f"{route}/blobs", batches, BlobBatch)
-    values = contents.values.items()
+    values = (contents.values | pages).items()
     for batch in _split_batches(values, lambda item: len(item[1]), _ENTRY_BATCH_SIZE):
         yield EntryBatch(dict(batch))
+
+
+def _download_records(
+    client: OperatorClient, route: str, first_number: int
+) -> Iterator[RecordBatch]:
+    """Yield the records from `first_number` on. A fleet that fits one page needs one request."""
+    url, starts = f"{route}/devices", itertools.count(first_number, RECORD_PAGE_SIZE)
+    first_page = client.request_binary("POST", url, next(starts), RecordBatch)
+    for page in itertools.chain([first_page], post_in_parallel(client, url, starts, RecordBatch)):
+        if page.values:
+            yield page
+        if len(page.values) < RECORD_PAGE_SIZE:
+            return
 
 
 def _split_batches(

@@ -1,19 +1,15 @@
 """Follows every reference in a backup, and repairs those that separate reads can break."""
 
+from array import array
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import NoReturn
 
+import numpy as np
 from msgspec.structs import replace
 
-from sparsefed.coordinator.devices.keys import DEVICE_PREFIX, LOOKUP_PREFIX
-from sparsefed.coordinator.devices.lookup import create_page_puts
-from sparsefed.coordinator.devices.records import (
-    encode_record,
-)
-from sparsefed.coordinator.devices.revocations import PAGE_PREFIX, ContestedExchange, Revocation
+from sparsefed.coordinator.devices.records import Receipt
+from sparsefed.coordinator.devices.revocations import PAGE_PREFIX, Revocation
 from sparsefed.coordinator.fleet.keys import SITES_KEY
-from sparsefed.coordinator.migration.devices import convert_record
-from sparsefed.coordinator.migration.metadata import OBSOLETE_PREFIXES
 from sparsefed.coordinator.models.head_transitions import cancel_rollback
 from sparsefed.coordinator.models.keys import EPOCH_KEY, HEAD_KEY, MODEL_KEY, get_version_key
 from sparsefed.coordinator.models.live_blobs import (
@@ -32,7 +28,8 @@ from sparsefed.coordinator.state.schema import (
     select_values,
 )
 from sparsefed.errors import InputError
-from sparsefed.operations.backup.messages import BackupHeader, BackupPart, BlobBatch, EntryBatch
+from sparsefed.operations.backup.messages import BackupHeader, BackupPart, BlobBatch, EntryBatch, ReceiptBatch, RecordBatch
+from sparsefed.operations.backup.devices import RecordEditor, read_summaries
 from sparsefed.operations.backup.restore import count_devices, decode_view
 from sparsefed.operations.backup.revocation_history import RevocationHistory
 from sparsefed.operations.backup.snapshot import find_incomplete_version, list_updates
@@ -43,82 +40,69 @@ from sparsefed.storage.blobs import BlobPointer, is_intact
 class BackupIndex:
     """What a backup holds, without its blobs and device records. `name` is used in errors."""
 
-    def __init__(
-        self, name: str, header: BackupHeader, revocations: Iterable[Revocation] = ()
-    ) -> None:
-        self.header = header
-        self.values = dict(header.values)
-        self.device_numbers: dict[str, int] = {}
-        """The current number of each device ID."""
+    header: BackupHeader
+    """Set by `verify_parts`."""
+
+    def __init__(self, name: str) -> None:
+        self.values: dict[str, bytes] = {}
         self.repairs: list[str] = []
         """A sentence for each change that was made to `header` or `values`."""
-        epoch = decode_value(Epoch, header.values[EPOCH_KEY])
-        self.revocation_history = RevocationHistory(revocations, epoch.epoch_id)
         self._name = name
         self._blob_sizes: dict[str, int] = {}
-        self._record_count = self._page_count = 0
+        self._revocation_pages: list[bytes] = []
+        self._receipts: dict[int, Receipt] = {}
+        self._id_hashes = array("I")
 
     def verify_parts(self, parts: Iterable[BackupPart]) -> Iterator[BackupPart]:
         """Yield `parts`. Then raise InputError unless a cluster could run on them."""
         for part in parts:
-            if isinstance(part, BlobBatch):
-                intact = {
-                    key: len(data) for key, data in part.blobs.items() if is_intact(key, data)
-                }
-                self._blob_sizes |= intact
-            elif isinstance(part, EntryBatch):
-                for key, value in part.values.items():
-                    self._add_entry(key, value)
+            match part:
+                case BackupHeader():
+                    self.header = part
+                    self.values |= part.values
+                case BlobBatch():
+                    intact = (item for item in part.blobs.items() if is_intact(*item))
+                    self._blob_sizes |= {key: len(data) for key, data in intact}
+                case EntryBatch():
+                    for key, value in part.values.items():
+                        self._add_entry(key, value)
+                case RecordBatch():
+                    if part.first_number != len(self._id_hashes):
+                        self._refuse_backup(f"the record of device {len(self._id_hashes):,}")
+                    self._id_hashes.frombytes(read_summaries(part)["id_hash"].astype("I").tobytes())
+                case ReceiptBatch():
+                    self._receipts |= part.receipts
             yield part
+        if not hasattr(self, "header"):
+            self._refuse_backup("a header")
         self._repair_header()
         self._check_references()
 
-    def prepare_entries(
-        self,
-        batch: EntryBatch,
-        revoked_ids: Collection[str],
-        exchanges: Mapping[int, list[ContestedExchange]],
-    ) -> dict[str, bytes]:
-        """Return the values of `batch` as a restore writes them. Call it once per batch."""
-        values = select_values(batch.values, BackupPolicy.COPIED, BackupPolicy.PAGED)
+    def create_history(self, revocations: Iterable[Revocation]) -> RevocationHistory:
+        """Return the backup's revocations together with the recorded `revocations`."""
+        epoch = decode_value(Epoch, self.values[EPOCH_KEY])
+        history = RevocationHistory(revocations, epoch.epoch_id)
+        for page in self._revocation_pages:
+            history.add_page(page)
+        return history
+
+    def create_editor(
+        self, history: RevocationHistory, revoked_ids: Collection[str]
+    ) -> RecordEditor:
+        return RecordEditor(history, self._receipts, np.array(self._id_hashes), revoked_ids)
+
+    def prepare_entries(self, batch: EntryBatch) -> dict[str, bytes]:
+        """Return the values of `batch` as a restore writes them."""
+        values = select_values(batch.values, BackupPolicy.COPIED)
         if MODEL_KEY in values:
             values[MODEL_KEY] = self.values[MODEL_KEY]  # It may be repaired.
-        devices = {}
-        for key, value in batch.values.items():
-            if key.startswith(DEVICE_PREFIX):
-                number = int(key.removeprefix(DEVICE_PREFIX))
-                record = devices[number] = convert_record(value)
-                # A record may have been read before the transaction that replaced its device.
-                is_replaced = number != self.device_numbers[record.enrollment.device_id]
-                if self.revocation_history.decide_revocation(
-                    Revocation.from_record(number, record),
-                    was_revoked=record.enrollment.revoked or is_replaced,
-                    is_named=record.enrollment.device_id in revoked_ids,
-                ):
-                    record = record.replace_enrollment(revoked=True)
-                for exchange in exchanges.get(number, ()):
-                    record = exchange.apply_to_record(record)
-                values[key] = encode_record(record)
-        if devices:
-            values |= create_page_puts(self._page_count, devices)
-            self._page_count += 1
         return values
 
     def _add_entry(self, key: str, value: bytes) -> None:
-        if key.startswith((*OBSOLETE_PREFIXES, LOOKUP_PREFIX)):
-            return
         if find_schema(key) is None:
             raise InputError(f"{self._name} was written by a later release: it has the key {key!r}")
-        if key.startswith(DEVICE_PREFIX):
-            self._record_count += 1
-            number = int(key.removeprefix(DEVICE_PREFIX))
-            record = convert_record(value)
-            self.revocation_history.add_record(number, record)
-            # The replacement of a revoked device has the same ID and a higher number.
-            device_id = record.enrollment.device_id
-            self.device_numbers[device_id] = max(number, self.device_numbers.get(device_id, 0))
-        elif key.startswith(PAGE_PREFIX):
-            self.revocation_history.add_page(value)
+        if key.startswith(PAGE_PREFIX):
+            self._revocation_pages.append(value)
         else:
             self.values[key] = value
 
@@ -162,8 +146,8 @@ class BackupIndex:
             keys.add(MODEL_KEY)
         if missing_keys := keys - self.values.keys():
             self._refuse_backup(f"the record {min(missing_keys)!r}")
-        if self._record_count != (device_count := count_devices(view)):
-            self._refuse_backup(f"{device_count - self._record_count:,} device records")
+        if missing_count := count_devices(view) - len(self._id_hashes):
+            self._refuse_backup(f"{missing_count:,} device records")
         if blob_key := self._find_missing_blob(list_required_blobs(self.values, watermarks)):
             self._refuse_backup(f"the blob {blob_key}")
         updates = list_updates(self.values, watermarks[SEGMENT_KIND], view.head.version)
