@@ -25,6 +25,7 @@ from sparsefed.cluster.etcd.process import FIXED_OPTIONS
 from sparsefed.cluster.node.checksummed_json import CorruptFileError
 from sparsefed.coordinator.models.live_blobs import list_live_blobs
 from sparsefed.coordinator.models.store import ModelStore
+from sparsefed.cluster.services.blob_maintenance import list_cluster_blobs
 from sparsefed.errors import InputError
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.local_cluster.local_node import LocalNode
@@ -247,7 +248,7 @@ async def _are_copies_intact(cluster: LocalCluster, node: LocalNode) -> bool:
                 entries = [(item.key, item.value, item.mod_revision) for item in response.kvs]
                 contents.add((*await _hash_history(endpoint, request.revision), *entries))
             status = await endpoint.call("Status", rpc_pb2.StatusRequest(), READ_TIMEOUT_SECONDS)
-            _, pointers = await list_live_blobs(ModelStore(EtcdStore(client)))
+            _, pointers = await list_cluster_blobs(EtcdStore(client))
         blobs = BlobDirectory(node.data_directory / "blobs")
         for pointer in pointers:
             blobs.read(pointer.key)

@@ -1,6 +1,7 @@
 """The blobs on one node's disk, and the blob store of a single node."""
 
 import asyncio
+import os
 import re
 import time
 from collections.abc import Callable, Iterator, Mapping
@@ -77,7 +78,7 @@ class BlobDirectory:
 
     def list_keys(self) -> set[str]:
         """Return the keys of the stored blobs, without verifying them."""
-        names = (path.name.replace(".", "/") for path in self._path.iterdir())
+        names = (name.replace(".", "/") for name in os.listdir(self._path))  # noqa: PTH208
         return set(filter(KEY_PATTERN.fullmatch, names))
 
     def delete_garbage(self, watermarks: Mapping[str, int]) -> None:

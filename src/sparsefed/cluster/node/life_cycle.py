@@ -20,6 +20,7 @@ _logger = structlog.get_logger()
 class Phase(IntEnum):
     STARTING = 0
     CHECKING_BLOBS = auto()
+    LOADING_TABLE = auto()
     STARTING_GATEWAYS = auto()
     SERVING = auto()
     SLOW = auto()
@@ -33,6 +34,7 @@ class Phase(IntEnum):
 class Event(Enum):
     CONFIGURATION_CHECKED = auto()
     BLOBS_CHECKED = auto()
+    TABLE_LOADED = auto()
     GATEWAY_STARTED = auto()
     LATENCY_HIGH = auto()
     LATENCY_NORMAL = auto()
@@ -44,12 +46,13 @@ class Event(Enum):
 
 
 RECOVERED_PHASES = (Phase.STARTING_GATEWAYS, Phase.SERVING, Phase.SLOW)
-INITIALIZED_PHASES = (Phase.CHECKING_BLOBS, *RECOVERED_PHASES)
+INITIALIZED_PHASES = (Phase.CHECKING_BLOBS, Phase.LOADING_TABLE, *RECOVERED_PHASES)
 RUNNING_PHASES = (Phase.STARTING, *INITIALIZED_PHASES, Phase.RELOADING)
 
 TRANSITIONS: dict[Event, tuple[Collection[Phase], Phase]] = {
     Event.CONFIGURATION_CHECKED: ([Phase.STARTING], Phase.CHECKING_BLOBS),
-    Event.BLOBS_CHECKED: ([Phase.CHECKING_BLOBS], Phase.STARTING_GATEWAYS),
+    Event.BLOBS_CHECKED: ([Phase.CHECKING_BLOBS], Phase.LOADING_TABLE),
+    Event.TABLE_LOADED: ([Phase.LOADING_TABLE], Phase.STARTING_GATEWAYS),
     Event.GATEWAY_STARTED: ([Phase.STARTING_GATEWAYS], Phase.SERVING),
     Event.LATENCY_HIGH: ([Phase.SERVING], Phase.SLOW),
     Event.LATENCY_NORMAL: ([Phase.SLOW], Phase.SERVING),

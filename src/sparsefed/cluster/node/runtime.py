@@ -15,13 +15,15 @@ from aiohttp import web
 from sparsefed.cluster.config.cluster_config import ClusterConfig, Listener, NodeConfig, PeerService
 from sparsefed.cluster.config.tls import compute_certificate_digest, create_server_context
 from sparsefed.cluster.node.encrypted_credentials import StorageKeys
-from sparsefed.cluster.node.life_cycle import Event, LifeCycle, Phase
+from sparsefed.cluster.node.life_cycle import RECOVERED_PHASES, Event, LifeCycle, Phase
 from sparsefed.cluster.node.membership import MembershipCache
 from sparsefed.cluster.node.peers import (
     CONNECTION_TIMEOUT_SECONDS,
     create_peer_session,
     fetch_verification,
 )
+from sparsefed.coordinator.devices.table import RecordTable
+from sparsefed.coordinator.state.context import get_table_directory
 from sparsefed.network.http_server import serve_http
 from sparsefed.network.listening import create_server_socket
 from sparsefed.operations.authentication import PUBLIC_PATHS
@@ -42,6 +44,7 @@ _BULK_BYTES_PER_SECOND = 50_000_000
 _UNREADY_REASONS = {
     Phase.STARTING: "waiting for a metadata quorum",
     Phase.CHECKING_BLOBS: "checking and repairing blobs",
+    Phase.LOADING_TABLE: "loading the device table",
     Phase.STARTING_GATEWAYS: "the gateways are starting",
     Phase.RELOADING: "loading the new model",
 }
@@ -95,6 +98,7 @@ class Node:
         self.data_directory = data_directory
         self.blob_directory = data_directory / "blobs"
         self.cache_directory = data_directory / "cache"
+        self.table_directory = get_table_directory(self.cache_directory)
         self.etcd_directory = data_directory / "etcd"
         self.sqlite_path = data_directory / "metadata.sqlite"
         self.membership = MembershipCache(data_directory / "membership.json", cluster_config.nodes)
@@ -112,6 +116,11 @@ class Node:
     def storage_keys(self) -> StorageKeys:
         """The supervisor reads them too."""
         return StorageKeys.from_config(self.cluster_config)
+
+    @cached_property
+    def _table(self) -> RecordTable:
+        """The supervisor does not use it, so each process opens its own."""
+        return RecordTable(self.table_directory)
 
     @property
     def runs_etcd(self) -> bool:
@@ -134,6 +143,8 @@ class Node:
             return str(reason, "ascii")
         if fault := self._describe_fault():
             return fault
+        if phase in RECOVERED_PHASES and self._table.get_position() is None:
+            return _UNREADY_REASONS[Phase.LOADING_TABLE]
         if phase is Phase.SLOW:
             return SLOW_REASON_PREFIX + self.life_cycle.detail
         phase_reason = _UNREADY_REASONS.get(Phase.STARTING if self.state.is_isolated else phase)

@@ -6,6 +6,7 @@ import tempfile
 from pathlib import Path
 
 from sparsefed.cluster.node.runtime import Node
+from sparsefed.coordinator.devices.log_format import BATCH_KIND, TABLE_KIND
 from sparsefed.coordinator.models.keys import HEAD_KEY
 from sparsefed.coordinator.models.records import Head
 from sparsefed.coordinator.state.records import decode_value
@@ -78,8 +79,9 @@ def _compare_head_with_blobs(node: Node) -> None:
         head_version = decode_value(Head, head_value).version
     except ValueError as error:
         raise CorruptMetadataError(f"{path} is corrupt ({error})") from error
+    model_keys = (key for key in blob_keys if key.partition("/")[0] not in (BATCH_KIND, TABLE_KIND))
     # A version's blobs are written before the transaction that publishes it.
-    if (blob_version := max(map(get_blob_version, blob_keys))) > head_version + 1:
+    if (blob_version := max(map(get_blob_version, model_keys), default=0)) > head_version + 1:
         raise CorruptMetadataError(
             f"{path} ends at version {head_version}, but there is a blob of version "
             f"{blob_version}: that file or {path.name}-wal is lost, old or corrupt"

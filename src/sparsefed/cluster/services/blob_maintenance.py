@@ -10,6 +10,8 @@ from sparsefed.cluster.node.life_cycle import INITIALIZED_PHASES, Event
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.node.single_copy import report_corruption
 from sparsefed.cluster.node.stores import ReplicatedStores
+from sparsefed.coordinator.devices.log_checkpoints import list_live_log_blobs
+from sparsefed.coordinator.devices.log_pages import CHECKPOINT_QUERY
 from sparsefed.coordinator.models.live_blobs import list_live_blobs
 from sparsefed.coordinator.models.store import ModelStore
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
@@ -27,9 +29,17 @@ _MAXIMUM_SCRUB_INTERVAL_SECONDS = 6 * SECONDS_PER_HOUR
 _SCRUBBED_BYTES_PER_SECOND = 1_000_000
 _SCRUBBED_BLOBS_PER_SECOND = 30
 _LISTED_BLOBS_PER_SECOND = 100
+_LISTED_LOCAL_BLOBS_PER_SECOND = 500  # A single node has no watch that starts a pass earlier.
 _RETRY_SECONDS = 0.5
 
 _logger = structlog.get_logger()
+
+
+async def list_cluster_blobs(metadata: MetadataStore) -> tuple[dict[str, int], list[BlobPointer]]:
+    """A `LiveBlobLister` for the model and the record log."""
+    watermarks, pointers = await list_live_blobs(ModelStore(metadata))
+    log_watermarks, log_pointers = await list_live_log_blobs(metadata)
+    return watermarks | log_watermarks, pointers + log_pointers
 
 
 async def maintain_local_blobs(node: Node, metadata: MetadataStore) -> None:
@@ -38,20 +48,22 @@ async def maintain_local_blobs(node: Node, metadata: MetadataStore) -> None:
     await node.life_cycle.wait_for_phase(*INITIALIZED_PHASES)
     scrub_time = time.monotonic()
     while True:
+        seconds = _REPAIR_INTERVAL_SECONDS
         try:
-            watermarks, pointers = await list_live_blobs(ModelStore(metadata))
+            watermarks, pointers = await list_cluster_blobs(metadata)
             # Only this task deletes blobs, so none of `pointers` is gone for a good reason.
             await asyncio.to_thread(_check_blobs_exist, directory, pointers)
             if time.monotonic() >= scrub_time:
                 await asyncio.to_thread(_verify_blobs, directory, pointers)
                 node.life_cycle.apply_event(Event.BLOBS_CHECKED)
                 scrub_time = await asyncio.to_thread(_compute_scrub_time, directory)
-            directory.delete_garbage(watermarks)
+            await asyncio.to_thread(directory.delete_garbage, watermarks)
+            seconds = max(seconds, len(pointers) / _LISTED_LOCAL_BLOBS_PER_SECOND)
         except CorruptBlobError as error:
             report_corruption(node, error)
         except (MetadataUnavailableError, BlobUnavailableError) as error:
             _logger.warning("blob_check_failed", error=str(error))
-        await asyncio.sleep(_REPAIR_INTERVAL_SECONDS)
+        await asyncio.sleep(seconds)
 
 
 def _compute_scrub_time(directory: BlobDirectory) -> float:
@@ -78,7 +90,7 @@ async def maintain_blobs(node: Node, stores: ReplicatedStores, registered: async
     await registered.wait()
     await node.life_cycle.wait_for_phase(*INITIALIZED_PHASES)
     model = ModelStore(stores.metadata)
-    keys = [model.checkpoint.key, model.epoch.key, MEMBERSHIP_KEY]
+    keys = [model.checkpoint.key, CHECKPOINT_QUERY.key, model.epoch.key, MEMBERSHIP_KEY]
     async with watch_keys(stores.metadata, keys) as watch:
         await _repeat_repair(node, stores, watch)
 
@@ -94,7 +106,7 @@ async def _repeat_repair(node: Node, stores: ReplicatedStores, watch: Watch) -> 
             missing_count = await repair_blobs(
                 stores.blobs,
                 directory,
-                partial(list_live_blobs, ModelStore(stores.metadata)),
+                partial(list_cluster_blobs, stores.metadata),
                 verify_existing=is_scrub,
             )
         except MetadataUnavailableError:

@@ -18,10 +18,11 @@ from sparsefed.cluster.node.registration import watch_membership
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.node.single_copy import scrub_database
 from sparsefed.cluster.node.status import get_local_status
-from sparsefed.cluster.node.stores import ReplicatedStores, open_stores
+from sparsefed.cluster.node.stores import ReplicatedStores, SingleNodeStores, open_stores
 from sparsefed.cluster.rotation.outdated_certificates import report_outdated_certificates
 from sparsefed.cluster.services.blob_maintenance import maintain_blobs, maintain_local_blobs
 from sparsefed.cluster.services.etcd_voters import compare_members_periodically
+from sparsefed.cluster.services.table_maintenance import maintain_table
 from sparsefed.coordinator.devices.log import RecordLog
 from sparsefed.coordinator.leader.merge import compile_merge
 from sparsefed.coordinator.leader.partial_sum_service import PartialSumService
@@ -37,14 +38,17 @@ async def run_storage_service(node: Node) -> None:
         if isinstance(stores, ReplicatedStores):
             await _run_replica(node, stores)
         else:
-            await _run_single_node(node, stores.metadata)
+            await _run_single_node(node, stores)
 
 
-async def _run_single_node(node: Node, metadata: MetadataStore) -> None:
+async def _run_single_node(node: Node, stores: SingleNodeStores) -> None:
+    metadata = stores.metadata
+    log = RecordLog(metadata, stores.blobs, node.table_directory)
     await read_all_entries(metadata)  # The node becomes ready only after this.
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(repeat_check(lambda: scrub_database(node, metadata), node.record_scrub))
         tasks.create_task(maintain_local_blobs(node, metadata))
+        tasks.create_task(maintain_table(node, log))
         tasks.create_task(watch_disk(node))
 
 
@@ -52,7 +56,7 @@ async def _run_replica(node: Node, stores: ReplicatedStores) -> None:
     (manifest, model_version), placement = load_current_model(node), stores.get_placement()
     partial_sums = PartialSumService(manifest, stores.blobs, node.cache_directory, model_version)
     health = HealthMonitor(node, stores)
-    log = RecordLog(stores.metadata, stores.blobs, get_table_directory(node.cache_directory))
+    log = RecordLog(stores.metadata, stores.blobs, node.table_directory)
     if len(placement.list_holders(node.name)) < len(placement.nodes):
         asyncio.get_running_loop().run_in_executor(None, compile_merge, manifest)
 
@@ -73,6 +77,7 @@ async def _run_replica(node: Node, stores: ReplicatedStores) -> None:
         registered = asyncio.Event()
         tasks.create_task(watch_membership(node, stores.metadata, registered))
         tasks.create_task(maintain_blobs(node, stores, registered))
+        tasks.create_task(maintain_table(node, log))
         tasks.create_task(report_outdated_certificates(node))
         tasks.create_task(health.run())
         if node.runs_etcd:

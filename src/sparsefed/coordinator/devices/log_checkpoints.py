@@ -14,6 +14,7 @@ import structlog
 from sparsefed.coordinator.devices import keys, log_pages
 from sparsefed.coordinator.devices.log_format import (
     BATCH_KIND,
+    SEED_REVISION,
     TABLE_KIND,
     LogEntry,
     Outcomes,
@@ -26,7 +27,7 @@ from sparsefed.coordinator.devices.table import TableDamagedError
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import decode_value, encode_value
 from sparsefed.coordinator.state.transactions import Transaction, run_queries, run_query
-from sparsefed.storage.blobs import BlobPointer, BlobUnavailableError
+from sparsefed.storage.blobs import BlobPointer, BlobStore, BlobUnavailableError
 from sparsefed.storage.metadata import (
     SCAN_PAGE_SIZE,
     MetadataStore,
@@ -109,6 +110,15 @@ def _encode_next_chunk(chunks: Iterator[Rows]) -> bytes:
 async def read_next_chunk_version(metadata: MetadataStore) -> int:
     """Return the version under which the chunks for `start_log` are safe from deletion."""
     return log_pages.get_next_number(await run_query(metadata, CHECKPOINT_QUERY))
+
+
+async def write_seed_chunk(
+    metadata: MetadataStore, blobs: BlobStore, first_number: int, values: list[bytes]
+) -> BlobPointer:
+    """Write the encoded records of consecutive devices as a chunk for `start_log`."""
+    numbers = list(range(first_number, first_number + len(values)))
+    data = encode_rows(Rows(numbers, [SEED_REVISION] * len(values), values))
+    return await blobs.write(TABLE_KIND, await read_next_chunk_version(metadata), data)
 
 
 async def list_live_log_blobs(metadata: MetadataStore) -> tuple[dict[str, int], list[BlobPointer]]:

@@ -22,7 +22,7 @@ import msgspec
 import structlog
 from msgspec.structs import replace
 
-from sparsefed.coordinator.devices.log_checkpoints import read_next_chunk_version, write_first_chunk
+from sparsefed.coordinator.devices.log_checkpoints import read_next_chunk_version, write_seed_chunk
 from sparsefed.coordinator.devices.log_pages import start_log
 from sparsefed.coordinator.migration.control import CONTROL_KEY, convert_control
 from sparsefed.coordinator.migration.devices import INDEX_PREFIXES, convert_record, get_device_key
@@ -138,7 +138,7 @@ async def _run_step(
         if entries[-1].key != get_device_key(first_number + len(entries) - 1):
             raise InputError(f"the metadata lacks a device record before {entries[-1].key!r}")
         values = [convert_record(item.value) for item in entries]
-        blob = await write_first_chunk(metadata, blobs, first_number, values)
+        blob = await write_seed_chunk(metadata, blobs, first_number, values)
         transaction.compare_replicas(blob)
         transaction.puts[f"{_CHUNK_PREFIX}{batch_index:010}"] = msgspec.msgpack.encode(blob)
     return await transaction.commit(metadata)

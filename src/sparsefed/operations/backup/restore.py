@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from sparsefed.budget.settings import apply_changes
 from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS
 from sparsefed.coordinator.devices.keys import DEVICE_COUNTS_KEY
-from sparsefed.coordinator.devices.log_checkpoints import read_next_chunk_version, write_first_chunk
+from sparsefed.coordinator.devices.log_checkpoints import read_next_chunk_version, write_seed_chunk
 from sparsefed.coordinator.devices.log_format import CHUNK_SIZE
 from sparsefed.coordinator.devices.log_pages import start_log
 from sparsefed.coordinator.devices.records import (
@@ -150,7 +150,7 @@ class Restorer:
         if len(batch.values) > CHUNK_SIZE:
             raise InputError(f"the request has more than {CHUNK_SIZE:,} device records")
         blobs = self._context.blobs
-        return await write_first_chunk(self._metadata, blobs, batch.first_number, batch.values)
+        return await write_seed_chunk(self._metadata, blobs, batch.first_number, batch.values)
 
     async def write_entries(self, restore_id: str, request: EntryRequest) -> None:
         values = select_values(request.values, BackupPolicy.COPIED)

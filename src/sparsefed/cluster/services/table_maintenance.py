@@ -1,0 +1,56 @@
+"""Keeps a node's device table current while no request does, and finds damage that none reads."""
+
+import asyncio
+import itertools
+from contextlib import suppress
+from operator import methodcaller
+from typing import NoReturn
+
+import structlog
+
+from sparsefed.cluster.node.life_cycle import RECOVERED_PHASES, Event, Phase
+from sparsefed.cluster.node.runtime import Node
+from sparsefed.coordinator.devices.log import RecordLog
+from sparsefed.storage.metadata import MetadataUnavailableError
+from sparsefed.storage.scrubbing import MINIMUM_INTERVAL_SECONDS
+
+_RETRY_SECONDS = 0.2
+# A step delays the other nodes' writes by about 2 ms. A pass over 10,000,000 records takes 80
+# minutes, and under 1% of a core.
+_SCRUB_STEP_SIZE = 1024
+_SCRUB_STEP_SECONDS = 0.5
+
+_logger = structlog.get_logger()
+
+
+async def maintain_table(node: Node, log: RecordLog) -> None:
+    # After the repair, a rebuild reads its checkpoint from the local disk.
+    await node.life_cycle.wait_for_phase(Phase.LOADING_TABLE, *RECOVERED_PHASES)
+    await _catch_up(log)
+    node.life_cycle.apply_event(Event.TABLE_LOADED)
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(log.follow())
+        tasks.create_task(_scrub_table(log))
+
+
+async def _catch_up(log: RecordLog) -> None:
+    last_error = ""
+    while True:
+        try:
+            await log.catch_up()
+            return
+        except MetadataUnavailableError as error:
+            if str(error) != last_error:
+                _logger.info("device_table_not_current", cause=(last_error := str(error)))
+            await asyncio.sleep(_RETRY_SECONDS)
+
+
+async def _scrub_table(log: RecordLog) -> NoReturn:
+    """`RecordLog.read` rebuilds a damaged table."""
+    start = 0
+    while True:
+        await asyncio.sleep(_SCRUB_STEP_SECONDS if start else MINIMUM_INTERVAL_SECONDS)
+        numbers = range(start, start + _SCRUB_STEP_SIZE)
+        with suppress(MetadataUnavailableError, OSError):
+            await log.read(methodcaller("verify_range", numbers))
+            start = 0 if log.table.read_rows([numbers.stop]) == [None] else numbers.stop
