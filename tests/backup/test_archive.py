@@ -2,12 +2,13 @@ import pytest
 
 from sparsefed.errors import InputError
 from sparsefed.operations.backup.archive import read_archive, write_archive
-from sparsefed.operations.backup.messages import BackupHeader, BlobBatch, EntryBatch
+from sparsefed.operations.backup.messages import BackupHeader, BlobBatch, EntryBatch, RecordBatch
 
 PARTS = [
+    RecordBatch(0, [b"record"]),
     BackupHeader("id", 1.0, b"digest", {"head": b"value"}),
     BlobBatch({"key": memoryview(b"content")}),
-    EntryBatch({"device/0": b"record"}),
+    EntryBatch({"sites": b"value"}),
 ]
 
 

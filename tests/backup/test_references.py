@@ -9,12 +9,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from sparsefed.coordinator.devices.keys import get_device_key
 from sparsefed.coordinator.fleet.keys import SITES_KEY
 from sparsefed.coordinator.models.keys import get_segment_prefix, get_version_key
 from sparsefed.errors import InputError
 from sparsefed.operations.backup.archive import read_archive, write_archive
-from sparsefed.operations.backup.messages import BlobBatch, EntryBatch
+from sparsefed.operations.backup.messages import BackupHeader, BlobBatch, EntryBatch, RecordBatch
 from sparsefed.operations.backup.transfer import create_backup, restore_backup
 from sparsefed.operations.changes.requests import replace_model, update_site
 from sparsefed.protocol.messages import compute_digest
@@ -30,14 +29,24 @@ OTHER_MANIFEST = dataclasses.replace(MANIFEST, seed=7)
 
 
 def read_backup(path):
-    header, *parts = read_archive(path)
-    blobs = {key: data for part in parts for key, data in getattr(part, "blobs", {}).items()}
-    values = {key: data for part in parts for key, data in getattr(part, "values", {}).items()}
+    """Return the header, the blobs and the entries. The key "records" has the device records."""
+    blobs, values = {}, {"records": []}
+    for part in read_archive(path):
+        match part:
+            case BackupHeader():
+                header = part
+            case BlobBatch():
+                blobs |= part.blobs
+            case EntryBatch():
+                values |= part.values
+            case RecordBatch():
+                values["records"].append(part)
     return header, blobs, values
 
 
 def write_backup(path, header, blobs, values):
-    write_archive(path, [header, BlobBatch(blobs), EntryBatch(values)])
+    entries = EntryBatch(omit_prefix(values, "records"))
+    write_archive(path, [*values["records"], header, BlobBatch(blobs), entries])
     return path
 
 
@@ -125,6 +134,7 @@ def test_backup_that_lacks_a_referenced_item_is_refused(cluster, path):
     update_site(cluster.client, "Oslo", paused=True)
     create_backup(cluster.client, path)
     header, blobs, values = read_backup(path)
+    records = values["records"][0].values
     lose_all_disks(cluster)
 
     for parts, expected in [
@@ -133,7 +143,8 @@ def test_backup_that_lacks_a_referenced_item_is_refused(cluster, path):
         ((blobs, omit_prefix(values, get_version_key(2))), "lacks the record 'version/"),
         ((blobs, omit_prefix(values, SITES_KEY)), "lacks the record 'sites'"),
         ((blobs, omit_prefix(values, get_segment_prefix(1))), "updates of version 1"),
-        ((blobs, omit_prefix(values, get_device_key(1))), "lacks 1 device records"),
+        ((blobs, values | {"records": [RecordBatch(0, records[:1])]}), "lacks 1 device records"),
+        ((blobs, values | {"records": [RecordBatch(1, records[1:])]}), "record of device 0"),
         ((blobs, values | {"unknown": b""}), "written by a later release"),
     ]:
         write_backup(path, header, *parts)

@@ -7,7 +7,12 @@ from hypothesis import strategies as st
 from sparsefed.cluster.node.life_cycle import RUNNING_PHASES, Event, LifeCycle, Phase
 from tests.support.polling import TIMEOUT_SECONDS
 
-START_EVENTS = [Event.CONFIGURATION_CHECKED, Event.BLOBS_CHECKED, Event.TABLE_LOADED, Event.GATEWAY_STARTED]
+START_EVENTS = [
+    Event.CONFIGURATION_CHECKED,
+    Event.BLOBS_CHECKED,
+    Event.TABLE_LOADED,
+    Event.GATEWAY_STARTED,
+]
 STOP_EVENTS = {Event.CERTIFICATES_CHANGED, Event.STOP_REQUESTED, Event.FATAL_ERROR}
 
 

@@ -8,19 +8,21 @@ import pytest
 from msgspec.structs import asdict, replace
 
 from sparsefed.budget.recipe import Recipe, ServerOptimizer
+from sparsefed.coordinator.devices import log_pages
 from sparsefed.coordinator.devices.flat_records import FlatRecord
-from sparsefed.coordinator.devices.keys import get_device_key
+from sparsefed.coordinator.devices.log import RecordLog
 from sparsefed.coordinator.devices.store import DeviceStore
 from sparsefed.coordinator.devices.totals.scanner import FleetScanner
 from sparsefed.coordinator.leader.pacing import update_pace
 from sparsefed.coordinator.leader.publisher import Publisher
 from sparsefed.coordinator.migration import metadata as migration
 from sparsefed.coordinator.migration.control import CONTROL_KEY, EarlierControl
+from sparsefed.coordinator.migration.devices import DEVICE_PREFIX, INDEX_PREFIXES, get_device_key
 from sparsefed.coordinator.migration.formats import FORMAT_KEY, INCARNATION_VALUE, MetadataFormat
-from sparsefed.coordinator.migration.metadata import migrate_metadata
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY, decode_value, encode_value
 from sparsefed.coordinator.state.schema import encode_control
 from sparsefed.errors import InputError
+from sparsefed.storage.blob_directory import LocalBlobStore
 from sparsefed.storage.blobs import get_incarnation_key
 from sparsefed.storage.metadata import ALL_KEYS, MetadataUnavailableError, get_key_range
 from sparsefed.storage.sqlite_store import SqliteStore
@@ -63,10 +65,29 @@ async def replace_values(metadata, values):
 
 
 @pytest.fixture
+def blobs(tmp_path):
+    return LocalBlobStore(tmp_path / "blobs")
+
+
+@pytest.fixture
+def migrate_metadata(blobs):
+    def run_migration(metadata, uses_etcd, report_state=str):
+        return migration.migrate_metadata(metadata, blobs, uses_etcd, report_state)
+
+    return run_migration
+
+
+@pytest.fixture
+def store(metadata, blobs, tmp_path):
+    return DeviceStore(metadata, RecordLog(metadata, blobs, tmp_path / "table"))
+
+
+@pytest.fixture
 async def metadata(tmp_path, monkeypatch, request):
     """A released node's metadata. Each device is a batch of its own."""
     monkeypatch.setattr(migration, "_BATCH_SIZE", 1)
     monkeypatch.setattr(migration, "_BACKOFF_SECONDS", 0)
+    monkeypatch.setattr(log_pages, "generate_batch_id", lambda: 1)
     extract_fixture(f"{getattr(request, 'param', '0.3.1')}/one_node", tmp_path)
     [path] = tmp_path.rglob("metadata.sqlite")
     yield (metadata := SqliteStore(path))
@@ -77,24 +98,23 @@ RELEASES = pytest.mark.parametrize("metadata", ["0.1.0", "0.2.0", "0.3.0", "0.3.
 
 
 @RELEASES
-async def test_every_field_of_every_device_is_kept_and_found(metadata):
+async def test_every_field_of_every_device_is_kept_and_found(metadata, store, migrate_metadata):
     released = await read_values(metadata)
     count = sum(decode_value(EarlierControl, released[CONTROL_KEY]).device_counts.values())
     expected = [decode_value(FlatRecord, released[get_device_key(n)]) for n in range(count)]
 
     await migrate_metadata(metadata, uses_etcd=False)
 
-    store = DeviceStore(metadata)
     devices = await store.read_devices(range(count))
     assert [FlatRecord.from_record(device.record) for device in devices] == expected != []
     found = await store.find_by_ids([record.device_id for record in expected])
     assert list(found.values()) == devices
-    obsolete_prefixes = (CONTROL_KEY, *migration.OBSOLETE_PREFIXES)
+    obsolete_prefixes = (CONTROL_KEY, DEVICE_PREFIX, *INDEX_PREFIXES, migration._CHUNK_PREFIX)
     assert [key for key in await read_values(metadata) if key.startswith(obsolete_prefixes)] == []
 
 
 @RELEASES
-async def test_kill_before_or_after_any_transaction_changes_no_result(metadata):
+async def test_kill_before_or_after_any_transaction_changes_no_result(metadata, migrate_metadata):
     async def kill_node():
         raise ChildProcessError
 
@@ -114,7 +134,9 @@ async def test_kill_before_or_after_any_transaction_changes_no_result(metadata):
 
 
 @pytest.mark.parametrize("step_index", range(0, 10, 2))
-async def test_paused_node_commits_nothing_after_another_has_finished(metadata, step_index):
+async def test_paused_node_commits_nothing_after_another_has_finished(
+    metadata, step_index, migrate_metadata
+):
     expected = {}
 
     async def migrate_and_serve():
@@ -129,7 +151,9 @@ async def test_paused_node_commits_nothing_after_another_has_finished(metadata, 
     assert await read_values(metadata) == expected
 
 
-async def test_write_of_an_earlier_release_during_a_batch_is_kept(metadata):
+async def test_write_of_an_earlier_release_during_a_batch_is_kept(
+    metadata, store, migrate_metadata
+):
     async def change_site():
         [entry] = await metadata.read([get_device_key(0)])
         record = replace(decode_value(FlatRecord, entry.value), site="moved")
@@ -137,11 +161,25 @@ async def test_write_of_an_earlier_release_during_a_batch_is_kept(metadata):
 
     await migrate_metadata(interrupt_once(metadata, 2, change_site), uses_etcd=False)
 
-    [device] = await DeviceStore(metadata).read_devices([0])
+    [device] = await store.read_devices([0])
     assert device.record.enrollment.site == "moved"
 
 
-async def test_migration_waits_for_a_majority_of_the_voters(metadata):
+async def test_write_of_an_earlier_release_after_its_batch_fails(metadata, store, migrate_metadata):
+    [entry] = await metadata.read([get_device_key(0)])
+    revisions = []
+
+    async def write_record():
+        revisions.append(await metadata.transact({entry.key: entry.revision}, {entry.key: b""}))
+
+    await migrate_metadata(interrupt_once(metadata, 3, write_record), uses_etcd=False)
+
+    assert revisions == [None]
+    [device] = await store.read_devices([0])
+    assert FlatRecord.from_record(device.record) == decode_value(FlatRecord, entry.value)
+
+
+async def test_migration_waits_for_a_majority_of_the_voters(metadata, migrate_metadata):
     nodes = [{"name": name, "voter": name != "d"} for name in "abcd"]
     registrations = {"a": INCARNATION_VALUE, "b": b"301", "d": INCARNATION_VALUE}
     puts = {get_incarnation_key(name): value for name, value in registrations.items()}
@@ -162,7 +200,7 @@ async def test_migration_waits_for_a_majority_of_the_voters(metadata):
     assert membership == {"format_version": 4, "nodes": nodes}
 
 
-async def test_metadata_of_a_later_format_is_refused(metadata):
+async def test_metadata_of_a_later_format_is_refused(metadata, migrate_metadata):
     await metadata.transact({}, {FORMAT_KEY: encode_value(MetadataFormat(5))})
 
     with pytest.raises(InputError, match="has format 5, but this release needs format 4"):
@@ -170,7 +208,9 @@ async def test_metadata_of_a_later_format_is_refused(metadata):
 
 
 @pytest.mark.parametrize("step_count", [None, 5])
-async def test_default_recipe_of_0_2_0_is_replaced_and_training_continues(tmp_path, step_count):
+async def test_default_recipe_of_0_2_0_is_replaced_and_training_continues(
+    tmp_path, step_count, migrate_metadata
+):
     harness = await CoordinatorHarness.create(tmp_path)
     context, control = harness.context, (await harness.read_view()).control
     recipe = Recipe(server_optimizer=ServerOptimizer.RMS, server_rate=0.9, damping=0.9)

@@ -23,8 +23,6 @@ from sparsefed.cluster.etcd.history import read_history_times
 from sparsefed.cluster.etcd.log import CorruptLogError, summarize_log
 from sparsefed.cluster.etcd.process import FIXED_OPTIONS
 from sparsefed.cluster.node.checksummed_json import CorruptFileError
-from sparsefed.coordinator.models.live_blobs import list_live_blobs
-from sparsefed.coordinator.models.store import ModelStore
 from sparsefed.cluster.services.blob_maintenance import list_cluster_blobs
 from sparsefed.errors import InputError
 from sparsefed.local_cluster.launcher import LocalCluster

@@ -145,7 +145,9 @@ async def _initialize_cluster(
 
     while node.life_cycle.phase not in INITIALIZED_PHASES:
         try:
-            await migrate_metadata(context.metadata, context.blobs, config.uses_etcd, node.set_migration_reason)
+            await migrate_metadata(
+                context.metadata, context.blobs, config.uses_etcd, node.set_migration_reason
+            )
             await certificates.drop_revoked_authorities()
             await check_secret(node, credentials)
             await credentials.encrypt_plain_values()

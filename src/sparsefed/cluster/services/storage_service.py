@@ -26,10 +26,8 @@ from sparsefed.cluster.services.table_maintenance import maintain_table
 from sparsefed.coordinator.devices.log import RecordLog
 from sparsefed.coordinator.leader.merge import compile_merge
 from sparsefed.coordinator.leader.partial_sum_service import PartialSumService
-from sparsefed.coordinator.state.context import get_table_directory
 from sparsefed.storage.blob_transport import Frame, FrameType, serve_requests
 from sparsefed.storage.blobs import BlobData
-from sparsefed.storage.metadata import MetadataStore
 from sparsefed.storage.scrubbing import read_all_entries, repeat_check
 
 

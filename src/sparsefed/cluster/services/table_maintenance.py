@@ -1,7 +1,6 @@
 """Keeps a node's device table current while no request does, and finds damage that none reads."""
 
 import asyncio
-import itertools
 from contextlib import suppress
 from operator import methodcaller
 from typing import NoReturn

@@ -22,7 +22,7 @@ import msgspec
 import structlog
 from msgspec.structs import replace
 
-from sparsefed.coordinator.devices.log_checkpoints import read_next_chunk_version, write_seed_chunk
+from sparsefed.coordinator.devices.log_checkpoints import write_seed_chunk
 from sparsefed.coordinator.devices.log_pages import start_log
 from sparsefed.coordinator.migration.control import CONTROL_KEY, convert_control
 from sparsefed.coordinator.migration.devices import INDEX_PREFIXES, convert_record, get_device_key
@@ -38,7 +38,6 @@ from sparsefed.errors import InputError
 from sparsefed.storage.blobs import BlobPointer, BlobStore, get_incarnation_key
 from sparsefed.storage.metadata import (
     Entry,
-    KeyRange,
     MetadataStore,
     MetadataUnavailableError,
     get_key_range,
@@ -57,7 +56,10 @@ _logger = structlog.get_logger()
 
 
 async def migrate_metadata(
-    metadata: MetadataStore, blobs: BlobStore, uses_etcd: bool, report_state: Callable[[str], object] = str
+    metadata: MetadataStore,
+    blobs: BlobStore,
+    uses_etcd: bool,
+    report_state: Callable[[str], object] = str,
 ) -> None:
     """Return once `metadata` has `METADATA_FORMAT`. Raise InputError if it has a later one.
 

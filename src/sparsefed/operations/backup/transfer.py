@@ -122,7 +122,9 @@ def restore_backup(
     revocations = [*revocations, *itertools.starmap(Revocation.from_factory_key, keys)]
     keyless_ids = revoked_ids - dict(keys).keys()
     revocations += map(Revocation.from_device_id, keyless_ids)
-    index, history, editor = verify_backup(path, keyless_ids, report_repair, revocations, revoked_ids)
+    index, history, editor = verify_backup(
+        path, keyless_ids, report_repair, revocations, revoked_ids
+    )
     header, model = index.header, index.values.get(MODEL_KEY)
     options = [header.backup_id, revoked_ids, changes, site_changes or {}, *keys]
     identity = msgspec.json.encode(options, order="sorted")
@@ -135,6 +137,7 @@ def restore_backup(
         return RestoreResult(view, was_complete=True)
     route, incarnations = f"/v1/restore/{request.restore_id}", dict[str, int]()
     exchanges = decode_exchanges(client.list_revocation_pages())
+    backup_id = header.backup_id
 
     def write_other_parts() -> Iterator[RecordBatch]:
         """Yield the records, which an earlier release has put between the entries."""
@@ -149,9 +152,8 @@ def restore_backup(
                     if values:
                         body = EntryRequest(values, incarnations)
                         client.request_binary("POST", f"{route}/entries", body, object)
-            elif part_type is BackupHeader:
-                if cast(BackupHeader, next(parts)).backup_id != header.backup_id:
-                    raise InputError(f"{path} was replaced during the restore")
+            elif isinstance(part := next(parts), BackupHeader) and part.backup_id != backup_id:
+                raise InputError(f"{path} was replaced during the restore")
 
     batches = (editor.edit_records(item, exchanges) for item in join_batches(write_other_parts()))
     chunks = tuple(post_in_parallel(client, f"{route}/records", batches, BlobPointer))

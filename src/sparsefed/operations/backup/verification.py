@@ -1,7 +1,7 @@
 """Follows every reference in a backup, and repairs those that separate reads can break."""
 
 from array import array
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator
 from typing import NoReturn
 
 import numpy as np
@@ -28,8 +28,15 @@ from sparsefed.coordinator.state.schema import (
     select_values,
 )
 from sparsefed.errors import InputError
-from sparsefed.operations.backup.messages import BackupHeader, BackupPart, BlobBatch, EntryBatch, ReceiptBatch, RecordBatch
 from sparsefed.operations.backup.devices import RecordEditor, read_summaries
+from sparsefed.operations.backup.messages import (
+    BackupHeader,
+    BackupPart,
+    BlobBatch,
+    EntryBatch,
+    ReceiptBatch,
+    RecordBatch,
+)
 from sparsefed.operations.backup.restore import count_devices, decode_view
 from sparsefed.operations.backup.revocation_history import RevocationHistory
 from sparsefed.operations.backup.snapshot import find_incomplete_version, list_updates
