@@ -212,13 +212,13 @@ def truncate_log_at_promotion(directory, entry_count):
     """Keep `entry_count` entries from the log's last membership change on, without their commit."""
     [path] = directory.glob("member/wal/*.wal")
     records = etcd_log._read_records(path, is_last=True)
-    entries = [record for record in records if record.record_type == etcd_log.ENTRY_RECORD]
+    entries = [(data, end) for kind, data, _, end in records if kind == etcd_log.ENTRY_RECORD]
     promotion_index = max(
         index
-        for index, entry in enumerate(entries)
-        if etcd_log._decode_fields(entry.data)[1] == etcd_log.CONFIGURATION_ENTRY
+        for index, (data, _) in enumerate(entries)
+        if etcd_log._decode_fields(data)[1] == etcd_log.CONFIGURATION_ENTRY
     )
-    os.truncate(path, entries[promotion_index + entry_count - 1].end_offset)
+    os.truncate(path, entries[promotion_index + entry_count - 1][1])
 
 
 async def test_failed_recovery_does_not_keep_a_new_cluster_from_forming(tmp_path):

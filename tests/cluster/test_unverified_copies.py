@@ -122,9 +122,6 @@ def test_voter_is_not_ready_without_a_recent_check_of_its_member(tmp_path, monke
         cluster.wait_until_ready()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="only the member's next check sees the copy"
-)
 def test_voter_is_not_ready_with_a_copy_after_a_short_pause(tmp_path, monkeypatch):
     inject_patch(monkeypatch, tmp_path, set_maximum_check_age, 3_600)  # Every pause is short.
     with create_local_cluster(tmp_path) as cluster:
@@ -132,9 +129,10 @@ def test_voter_is_not_ready_with_a_copy_after_a_short_pause(tmp_path, monkeypatc
         with pause_process(node, "member"):
             # The database is no longer the verified file, as after etcd has installed a copy.
             (node.data_directory / "etcd" / _VERIFIED_LINK_NAME).unlink()
-            with suppress(TimeoutError):
-                cluster.wait_until_ready(names=[node.name])
-                pytest.fail("the voter is ready")
+
+            assert cluster.get_unready_reason(node.name) is not None
+
+        cluster.wait_until_ready()
 
 
 async def test_voters_without_hard_links_are_witnesses(tmp_path, monkeypatch):

@@ -51,20 +51,18 @@ class DatabaseWitnesses:
         self._check_lock = asyncio.Lock()
         self._start_damage: str | None = None
         self._dispute = asyncio.Event()
-        self._unlinked_inode: int | None = None
-        """That of a verified database whose hard link could not be created."""
 
     def is_own_database_verified(self) -> bool:
-        directory = self._node.etcd_directory
-        if self._unlinked_inode != read_database_inode(directory):
-            self._unlinked_inode = None
-        return self._unlinked_inode is not None or is_database_verified(directory)
+        state = self._node.state
+        if state.etcd_unlinked_inode != read_database_inode(self._node.etcd_directory):
+            state.etcd_unlinked_inode = 0  # A later file may get the same inode.
+        return self._node.is_etcd_database_verified()
 
     def mark_own_database(self, inode: int | None) -> None:
         """Make the file with `inode` a witness, if it is current."""
         directory = self._node.etcd_directory
         mark_database_verified(directory, inode)
-        self._unlinked_inode = None if is_database_verified(directory) else inode
+        self._node.state.etcd_unlinked_inode = 0 if is_database_verified(directory) else inode or 0
 
     @contextmanager
     def keep_verification(self) -> Iterator[None]:
@@ -76,7 +74,7 @@ class DatabaseWitnesses:
 
     def set_start_damage(self, damage: str | None) -> None:
         """Record the result of the check before a start. A running etcd can hide that damage."""
-        self._start_damage, self._unlinked_inode = damage, None
+        self._start_damage, self._node.state.etcd_unlinked_inode = damage, 0
         self._dispute.clear()
 
     async def watch_start_damage(self) -> NoReturn:

@@ -10,10 +10,11 @@ from collections import defaultdict, deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, BinaryIO
 
 import google_crc32c
 import msgspec
+from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
 from google.protobuf.empty_pb2 import Empty
 from google.protobuf.message import DecodeError
 from google.protobuf.unknown_fields import UnknownFieldSet
@@ -30,6 +31,27 @@ MAXIMUM_FRAME_BYTES = 2**26  # Bounds the allocation for a corrupt length.
 FRAME_HEADER = struct.Struct("<Q")
 # A membership change and a request to etcd's v2 store lack it, and number their fields differently.
 _REQUEST_HEADER_FIELD = 100
+# etcd saves its commit index in records of their own, at most twice for each entry.
+_RECORDS_PER_ENTRY = 3
+_FIELD = descriptor_pb2.FieldDescriptorProto
+
+
+def _create_parser(**field_types: Any) -> Any:
+    """Return a parser for a message's first fields, which is faster than `_decode_fields`."""
+    file = descriptor_pb2.FileDescriptorProto(name="log.proto")
+    message = file.message_type.add(name="Message")
+    for number, (name, field_type) in enumerate(field_types.items(), 1):
+        message.field.add(name=name, number=number, type=field_type, label=_FIELD.LABEL_OPTIONAL)
+    (pool := descriptor_pool.DescriptorPool()).Add(file)
+    return message_factory.GetMessageClass(pool.FindMessageTypeByName("Message")).FromString
+
+
+_parse_record = _create_parser(
+    type=_FIELD.TYPE_UINT64, checksum=_FIELD.TYPE_UINT64, data=_FIELD.TYPE_BYTES
+)
+_parse_entry = _create_parser(
+    type=_FIELD.TYPE_UINT64, term=_FIELD.TYPE_UINT64, index=_FIELD.TYPE_UINT64
+)
 
 
 class CorruptLogError(Exception):
@@ -67,11 +89,8 @@ class _Log:
     """That of the last record, which the next one continues."""
 
 
-class _Record(NamedTuple):
-    record_type: int
-    data: bytes
-    checksum: int
-    end_offset: int
+_Record = tuple[int, bytes, int, int]
+"""The type, the data, the checksum and the end offset."""
 
 
 def summarize_log(data_directory: Path) -> LogSummary | None:
@@ -81,7 +100,11 @@ def summarize_log(data_directory: Path) -> LogSummary | None:
         return None
     try:
         return _summarize_files(data_directory, paths)
-    except (KeyError, TypeError) as error:  # The checksums do not cover a record's type.
+    except (
+        KeyError,
+        TypeError,
+        DecodeError,
+    ) as error:  # No checksum covers a record's type.
         raise CorruptLogError(f"{data_directory}: invalid record: {error!r}") from error
 
 
@@ -104,18 +127,21 @@ def read_last_requests(data_directory: Path, entry_count: int) -> dict[int, dict
     """Return the request's fields for at most `entry_count` consecutive entries, by index."""
     entries: deque[dict[int, Any]] = deque(maxlen=entry_count)
     paths = sorted(data_directory.glob("member/wal/*.wal"))
-    for path in paths:
-        for record_type, data, _, _ in _read_records(path, is_last=path == paths[-1]):
-            if record_type == ENTRY_RECORD:  # `_apply_record` lists the field numbers.
-                entry = _decode_fields(data)
-                while entries and entries[-1][3] != entry[3] - 1:
-                    entries.pop()
-                entries.append(entry)
-            elif record_type == SNAPSHOT_RECORD:
-                snapshot = _decode_fields(data)
-                # A snapshot from the leader replaces the log, which may have uncommitted entries.
-                if not any((item[3], item[2]) == (snapshot[1], snapshot[2]) for item in entries):
-                    entries.clear()
+    records: list[_Record] = []
+    for path in reversed(paths):
+        if missing_count := _RECORDS_PER_ENTRY * entry_count - len(records):
+            records[:0] = _read_records(path, path == paths[-1], missing_count)
+    for record_type, data, _, _ in records:
+        if record_type == ENTRY_RECORD:  # `_apply_record` lists the field numbers.
+            entry = _decode_fields(data)
+            while entries and entries[-1][3] != entry[3] - 1:
+                entries.pop()
+            entries.append(entry)
+        elif record_type == SNAPSHOT_RECORD:
+            snapshot = _decode_fields(data)
+            # A snapshot from the leader replaces the log, which may have uncommitted entries.
+            if not any((item[3], item[2]) == (snapshot[1], snapshot[2]) for item in entries):
+                entries.clear()
     requests = {entry[3]: _decode_fields(entry.get(4, b"")) for entry in entries}
     return {
         index: item if _REQUEST_HEADER_FIELD in item else {} for index, item in requests.items()
@@ -147,11 +173,19 @@ def _encode_numbers(*numbers: int) -> bytes:
 
 
 def _read_files(paths: list[Path]) -> _Log:
-    log = _Log()
+    """A full log has up to a million records, and a start waits for this."""
+    log, state = _Log(), None
     for path in paths:
         for record in _read_records(path, is_last=path == paths[-1]):
-            _apply_record(log, record.record_type, record.data)
-            log.checksum, log.end_offset = record.checksum, record.end_offset
+            record_type, data, log.checksum, log.end_offset = record
+            if record_type == STATE_RECORD:
+                state = data
+            elif record_type == ENTRY_RECORD:
+                _apply_entry(log, data)
+            else:
+                _apply_record(log, record_type, data)
+    if state is not None:
+        _apply_record(log, STATE_RECORD, state)
     return log
 
 
@@ -171,33 +205,48 @@ def _summarize_files(data_directory: Path, paths: list[Path]) -> LogSummary:
     )
 
 
-def _read_records(path: Path, is_last: bool) -> Iterator[_Record]:
-    """Yield the records that etcd would keep: like etcd, drop a write torn by a power loss."""
+def _read_records(path: Path, is_last: bool, last_count: int = 0) -> Iterator[_Record]:
+    """Yield the records that etcd would keep: like etcd, drop a write torn by a power loss.
+
+    `last_count` skips all but that many frames, without verifying the others.
+    """
     checksum = 0
     with path.open("rb") as file:
-        while len(header := file.read(FRAME_HEADER.size)) == FRAME_HEADER.size and any(header):
-            (length_field,) = FRAME_HEADER.unpack(header)
-            # The highest byte of the length holds the number of padding bytes.
-            size, padding = length_field & (2**56 - 1), length_field >> 56 & 7
-            offset = file.tell()
-            frame = file.read(min(size + padding, MAXIMUM_FRAME_BYTES))
+        frames = _read_frames(file)
+        is_continued = False
+        if last_count:
+            frames = iter(last_frames := deque(frames, maxlen=last_count))
+            is_continued = bool(last_frames) and last_frames[0][0] > FRAME_HEADER.size
+        for offset, frame, size, is_complete in frames:
             try:
-                record_type, checksum, data = _decode_record(frame[:size], checksum)
-            except CorruptLogError as error:
-                if is_last and (len(frame) < size + padding or _has_zero_sector(frame, offset)):
+                record = _parse_record(frame[:size])
+                record_type, data, previous_checksum = record.type, record.data, checksum
+                checksum = record.checksum
+                if not record_type:
+                    raise DecodeError("invalid record")
+                if is_continued or record_type == CHECKSUM_RECORD:
+                    is_continued = False
+                elif checksum != google_crc32c.extend(previous_checksum, data):
+                    raise DecodeError("checksum mismatch")
+            except DecodeError as error:
+                if is_last and (not is_complete or _has_zero_sector(frame, offset)):
                     return
                 raise CorruptLogError(f"{path} at offset {offset}: {error}") from error
-            yield _Record(record_type, data, checksum, offset + len(frame))
+            yield record_type, data, checksum, offset + len(frame)
 
 
-def _decode_record(frame: bytes, previous_checksum: int) -> tuple[int, int, bytes]:
-    record = _decode_fields(frame)
-    record_type, checksum, data = record.get(1), record.get(2, 0), record.get(3, b"")
-    if not isinstance(record_type, int) or not isinstance(data, bytes):
-        raise CorruptLogError("invalid record")
-    if record_type != CHECKSUM_RECORD and checksum != google_crc32c.extend(previous_checksum, data):
-        raise CorruptLogError("checksum mismatch")
-    return record_type, checksum, data
+def _read_frames(file: BinaryIO) -> Iterator[tuple[int, bytes, int, bool]]:
+    """Yield each frame's offset, its padded bytes, its size, and whether the file has all of it."""
+    offset = 0
+    while len(header := file.read(FRAME_HEADER.size)) == FRAME_HEADER.size:
+        if not (length_field := FRAME_HEADER.unpack(header)[0]):
+            return
+        # The highest byte of the length holds the number of padding bytes.
+        size = length_field & 0xFF_FFFF_FFFF_FFFF
+        length = size + (length_field >> 56 & 7)
+        frame = file.read(length if length < MAXIMUM_FRAME_BYTES else MAXIMUM_FRAME_BYTES)
+        yield offset + FRAME_HEADER.size, frame, size, len(frame) == length
+        offset += FRAME_HEADER.size + len(frame)
 
 
 def _has_zero_sector(frame: bytes, offset: int) -> bool:
@@ -215,14 +264,18 @@ def _apply_record(log: _Log, record_type: int, data: bytes) -> None:
         log.vote, log.commit_index = (fields[1], fields[2]), fields[3]
     elif record_type == SNAPSHOT_RECORD:
         log.snapshot_positions.append((fields[2], fields[1]))
-    elif record_type == ENTRY_RECORD:
-        term, index = fields[2], fields[3]
-        if index <= log.position[1]:  # A new leader replaced the end of the log.
-            log.changes = {key: change for key, change in log.changes.items() if key < index}
-        log.position = (term, index)
-        if fields[1] == CONFIGURATION_ENTRY:
-            change = _decode_fields(fields[4])
-            log.changes[index] = (term, change[2], change[3])
+
+
+def _apply_entry(log: _Log, data: bytes) -> None:
+    entry = _parse_entry(data)
+    if not (index := entry.index):
+        raise CorruptLogError("an entry has no index")
+    if index <= log.position[1]:  # A new leader replaced the end of the log.
+        log.changes = {key: change for key, change in log.changes.items() if key < index}
+    log.position = (entry.term, index)
+    if entry.type == CONFIGURATION_ENTRY:
+        change = _decode_fields(_decode_fields(data)[4])
+        log.changes[index] = (entry.term, change[2], change[3])
 
 
 def _read_snapshot(directory: Path, log: _Log) -> tuple[tuple[int, int], list[int], list[int]]:

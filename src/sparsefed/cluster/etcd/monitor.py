@@ -56,6 +56,8 @@ IDLE_POLL_SECONDS = 3.0
 STOP_DELAY_ELECTION_TIMEOUTS = 4
 # Enough for a stopped voter to give up its vote.
 CORRUPT_STOP_TIMEOUT_SECONDS = 10.0
+# From the arrival of the leader's database to a learner's first answer.
+LEARNER_START_SECONDS = 1.0
 
 logger = structlog.get_logger()
 
@@ -64,6 +66,7 @@ class StopCause(StrEnum):
     COLD_START = "cold_start"
     CORRUPTION = "corruption"
     REMOVAL = "removal"
+    SILENT_LEARNER = "silent_learner"
     STALLED_CONNECTIONS = "stalled_connections"
 
 
@@ -78,7 +81,10 @@ class MemberMonitor:
         witnesses: DatabaseWitnesses,
         has_crashed: bool,
         member_id: int | None = None,
+        can_restart_learner: bool = False,
     ) -> None:
+        self._can_restart_learner = can_restart_learner
+        self._copy_time: float | None = None
         self.has_voted = False
         self._has_crashed = has_crashed
         self._member_id = member_id
@@ -243,13 +249,23 @@ class MemberMonitor:
             cause = await self._find_stop_cause()
             if cause is None:
                 stop_time = None
+            elif cause is StopCause.SILENT_LEARNER:
+                return cause
             elif stop_time is None:
                 stop_time = check_time + STOP_DELAY_ELECTION_TIMEOUTS * election_seconds
+                if time.monotonic() > stop_time and self._is_quorum_stopped(cause):
+                    return cause
             elif time.monotonic() > stop_time:
                 return cause
             is_connected = self.has_voted and not self._disconnected_names and cause is None
             is_connected &= not self._is_copy_pending
             await (self._poll_connected_member() if is_connected else asyncio.sleep(POLL_SECONDS))
+
+    def _is_quorum_stopped(self, cause: StopCause) -> bool:
+        """Return whether too few members are running for any election to succeed."""
+        reports = self._exchange.voter_reports.values()
+        waiting_count = sum(map(_is_waiting, reports))
+        return cause is StopCause.COLD_START and 2 * waiting_count > len(reports)
 
     async def _poll_connected_member(self) -> None:
         """Return when the member has lost its quorum or got a copy. No other member is asked."""
@@ -281,9 +297,28 @@ class MemberMonitor:
             if self._member_id not in {None, *(member.member_id for member in members)}:
                 return StopCause.REMOVAL
             await self._advance_member(members)
+            if await self._is_learner_silent(members):
+                return StopCause.SILENT_LEARNER
             if self._is_copy_pending and await self._needs_stopped_witness():
                 return StopCause.COLD_START
         return StopCause.STALLED_CONNECTIONS if await self._has_stalled_connections() else None
+
+    async def _is_learner_silent(self, members: list[etcd_members.EtcdMember]) -> bool:
+        """etcd serves clients only once it has applied an entry that it proposes at its start.
+
+        If the leader's database already contains that entry, etcd waits 6 s for its timeout.
+        """
+        is_learner = any(item.is_learner and item.member_id == self._member_id for item in members)
+        if not (self._can_restart_learner and is_learner and self._database_inode):
+            return False
+        if self._copy_time is None:
+            if may_have_received_database(self._node.etcd_directory):
+                self._copy_time = time.monotonic()
+            return False
+        if await etcd_members.fetch_applied_index(self._client, self._node.config):
+            self._can_restart_learner = False
+            return False
+        return time.monotonic() > self._copy_time + LEARNER_START_SECONDS
 
     async def _needs_stopped_witness(self) -> bool:
         """Return whether only a voter that waits for a cold start can verify a copy."""

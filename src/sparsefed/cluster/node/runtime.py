@@ -14,6 +14,7 @@ from aiohttp import web
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig, Listener, NodeConfig, PeerService
 from sparsefed.cluster.config.tls import compute_certificate_digest, create_server_context
+from sparsefed.cluster.etcd.data_directory import is_database_verified, read_database_inode
 from sparsefed.cluster.node.encrypted_credentials import StorageKeys
 from sparsefed.cluster.node.life_cycle import RECOVERED_PHASES, Event, LifeCycle, Phase
 from sparsefed.cluster.node.membership import MembershipCache
@@ -70,6 +71,8 @@ class NodeState(ctypes.Structure):
         # Identify the run of etcd that has no stop record yet. See etcd/run_marker.py.
         ("etcd_marker_time_ns", ctypes.c_int64),
         ("etcd_commit_index", ctypes.c_int64),
+        # That of a verified database whose hard link could not be created.
+        ("etcd_unlinked_inode", ctypes.c_uint64),
         ("etcd_check_time", ctypes.c_double),  # The start of the member's last successful check.
         ("etcd_unready_reason", ctypes.c_char * REASON_BYTES),
         ("certificate_reason", ctypes.c_char * REASON_BYTES),
@@ -148,14 +151,20 @@ class Node:
         if phase is Phase.SLOW:
             return SLOW_REASON_PREFIX + self.life_cycle.detail
         phase_reason = _UNREADY_REASONS.get(Phase.STARTING if self.state.is_isolated else phase)
-        return phase_reason or self._describe_old_check()
+        return phase_reason or self._describe_unchecked_member()
 
-    def _describe_old_check(self) -> str | None:
+    def is_etcd_database_verified(self) -> bool:
+        directory, inode = self.etcd_directory, self.state.etcd_unlinked_inode
+        return is_database_verified(directory) or 0 < inode == read_database_inode(directory)
+
+    def _describe_unchecked_member(self) -> str | None:
         """After a pause, the member may be about to get an unverified copy of the database."""
         check_time = self.state.etcd_check_time
         is_old = check_time and time.monotonic() > check_time + MAXIMUM_CHECK_AGE_SECONDS
         if is_old and not self.is_quorum_slow():
             return "the etcd member has not been checked recently"
+        if self.runs_etcd and not self.is_etcd_database_verified():
+            return "the etcd member has an unverified copy of the database"
         return None
 
     def _describe_fault(self) -> str | None:

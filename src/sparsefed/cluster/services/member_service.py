@@ -383,17 +383,23 @@ class MemberService:
             return await self._prepare_restart()
         return await self._empty_starts.prepare_cold_start(plan)
 
-    async def _run_etcd(self, start: EtcdStart) -> None:
+    async def _run_etcd(self, start: EtcdStart, is_learner_restart: bool = False) -> None:
         node = self._node
         has_own_data = (node.etcd_directory / "member").exists()
-        has_crashed = has_own_data and self._failed_start_count > 0
+        has_crashed = has_own_data and self._failed_start_count > 0 and not is_learner_restart
         self._exchange.stop_records.pop_record(node.name)
         self._exchange.report.is_etcd_running = True
         create_run_marker(node)
         self._last_run_version, self._is_damage_tolerated = get_local_version(), False
         self._witnesses.set_start_damage(start.damage)
         monitor = MemberMonitor(
-            node, self._client, self._exchange, self._witnesses, has_crashed, start.member_id
+            node,
+            self._client,
+            self._exchange,
+            self._witnesses,
+            has_crashed,
+            start.member_id,
+            can_restart_learner=not is_learner_restart,
         )
         async with run_etcd(
             node.cluster_config, node.config, node.etcd_directory, start
@@ -411,6 +417,11 @@ class MemberService:
                 logger.warning("etcd_stopping", cause=cause)
             if cause not in (None, StopCause.STALLED_CONNECTIONS):
                 clear_run_marker(node)
+            if cause in (StopCause.COLD_START, StopCause.SILENT_LEARNER):
+                process.kill()  # It has no leadership to transfer, and ignores SIGTERM for long.
+        if cause is StopCause.SILENT_LEARNER:  # Without a vote, it may start from any disk.
+            await self._run_etcd(start, is_learner_restart=True)
+            return
         if cause is None:
             logger.error("etcd_exited", exit_status=process.returncode)
         if monitor.has_voted:

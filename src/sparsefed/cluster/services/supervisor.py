@@ -78,12 +78,16 @@ def supervise_node(node: Node) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
     signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
     configure_allocator()
-    compile_validation(node.cluster_config.load_manifest().parameter_count)
-    gc.freeze()  # Otherwise each child's first collection would copy the pages of all modules.
     device_socket = bind_socket(node.config.get_listen_host(), node.config.device_port)
     stages, life_cycle = _list_stages(node, device_socket), node.life_cycle
     logger.info("node_started", device_address=node.config.device_address)
     try:
+        gc.freeze()  # Otherwise each child's first collection would copy the pages of all modules.
+        # Only the gateways need the kernel, so the other services recover during its compilation.
+        for service in itertools.chain(*stages[:-1]):
+            _ensure_running(service, node)
+        compile_validation(node.cluster_config.load_manifest().parameter_count)
+        gc.freeze()
         while life_cycle.phase in RUNNING_PHASES:
             if life_cycle.phase is Phase.RELOADING:
                 _stop_model_services(stages, node)
