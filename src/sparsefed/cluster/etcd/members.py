@@ -28,6 +28,7 @@ class MemberStatus(NamedTuple):
     commit_index: int
     revision: int
     file_bytes: int
+    used_bytes: int
     has_errors: bool
     """Whether the cluster has an alarm, or the member has no leader."""
 
@@ -59,6 +60,7 @@ async def fetch_member_status(client: EtcdClient) -> MemberStatus:
         commit_index=status.raftIndex,
         revision=status.header.revision,
         file_bytes=status.dbSize,
+        used_bytes=status.dbSizeInUse,
         has_errors=bool(status.errors),
     )
 

@@ -28,7 +28,7 @@ from sparsefed.cluster.etcd.history import (
 from sparsefed.cluster.etcd.log import CorruptLogError
 from sparsefed.cluster.etcd.log_scrub import scrub_log
 from sparsefed.cluster.etcd.process import get_quota_bytes
-from sparsefed.cluster.etcd.quota import QuotaAlarm
+from sparsefed.cluster.etcd.quota import QuotaAlarm, is_database_sparse
 from sparsefed.cluster.etcd.report_exchange import ReportExchange
 from sparsefed.cluster.etcd.reports import Report
 from sparsefed.cluster.etcd.unready_reasons import describe_missing_quorum, describe_unverified_copy
@@ -84,6 +84,7 @@ class MemberMonitor:
         can_restart_learner: bool = False,
     ) -> None:
         self._can_restart_learner = can_restart_learner
+        self._may_defragment = True
         self._copy_time: float | None = None
         self.has_voted = False
         self._has_crashed = has_crashed
@@ -404,6 +405,10 @@ class MemberMonitor:
                 return
             for member_id in member_ids:
                 await self._alarm.clear_member_alarm(member_id)
+        elif self._may_defragment and is_database_sparse(status):
+            self._may_defragment = False  # A failure, as on a full disk, is not repeated.
+            await self._alarm.defragment_database(self._witnesses.keep_verification())
+            logger.info("etcd_defragmented", previous_bytes=status.file_bytes)
         await self._check_copies(is_stalled)
         self._node.state.etcd_check_time = start_time
 

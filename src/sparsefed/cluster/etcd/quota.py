@@ -6,15 +6,24 @@ from typing import Any
 import structlog
 from aetcd.rpc import rpc_pb2
 
-from sparsefed.cluster.etcd.members import fetch_member_status
+from sparsefed.cluster.etcd.members import MemberStatus, fetch_member_status
 from sparsefed.storage.etcd_client import WRITE_TIMEOUT_SECONDS, EtcdClient
 from sparsefed.storage.metadata import MetadataUnavailableError
 
 MAINTENANCE_TIMEOUT_SECONDS = 600.0
 # With less free space than the rest, the alarm would return at once.
 MAXIMUM_USED_SHARE = 0.9
+# A defragmentation stops the member for about a second at this size of its data.
+_SMALL_DATABASE_BYTES = 64 * 2**20
+_SPARSE_USED_SHARE = 0.25
 
 logger = structlog.get_logger()
+
+
+def is_database_sparse(status: MemberStatus) -> bool:
+    """A migration leaves such a file. A rejoining voter would copy all its free pages."""
+    maximum_used_bytes = min(_SPARSE_USED_SHARE * status.file_bytes, _SMALL_DATABASE_BYTES)
+    return status.used_bytes < maximum_used_bytes and status.file_bytes > _SMALL_DATABASE_BYTES
 
 
 class QuotaAlarm:
@@ -48,12 +57,15 @@ class QuotaAlarm:
             request = rpc_pb2.CompactionRequest(revision=status.revision, physical=True)
             with suppress(MetadataUnavailableError):  # Another member may have requested it.
                 await self._call_member("Compact", request, MAINTENANCE_TIMEOUT_SECONDS)
-            request = rpc_pb2.DefragmentRequest()
-            with replacement_context:
-                await self._call_member("Defragment", request, MAINTENANCE_TIMEOUT_SECONDS)
+            await self.defragment_database(replacement_context)
             self._defragmented_revision = status.revision
             status = await fetch_member_status(self._client)
         return status.file_bytes <= self._maximum_bytes
+
+    async def defragment_database(self, replacement_context: AbstractContextManager[None]) -> None:
+        request = rpc_pb2.DefragmentRequest()
+        with replacement_context:
+            await self._call_member("Defragment", request, MAINTENANCE_TIMEOUT_SECONDS)
 
     async def clear_member_alarm(self, member_id: int) -> None:
         """A member whose file is still too large raises the alarm again, and then shrinks it."""
