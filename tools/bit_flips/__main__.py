@@ -15,7 +15,11 @@ from functools import partial
 from pathlib import Path
 
 import numpy as np
+import pytest
 
+from sparsefed.simulation.run.bit_flips import RECORD_LOG_KINDS
+from tests.support.injection import inject_patch
+from tests.support.patches.short_record_log import shorten_record_log
 from tools.bit_flips import replicated, single_node
 from tools.bit_flips.observation import VIOLATION
 
@@ -29,6 +33,9 @@ def main() -> int:
         "--with-failures",
         action="store_true",
         help="on voters, combine each flip with a power loss, a lagging voter or a rejoin",
+    )
+    parser.add_argument(
+        "--record-log", action="store_true", help="flip only the table, the log and its checkpoints"
     )
     parser.add_argument("--python", help="run the voters with this installation's Python")
     arguments = parser.parse_args()
@@ -50,9 +57,11 @@ def main() -> int:
     generator = np.random.default_rng(arguments.seed)
     directory = Path(tempfile.mkdtemp(prefix="bit-flips-"))
     print(f"{directory} has the nodes' logs, and remains after a violation", file=sys.stderr)
+    kinds = RECORD_LOG_KINDS if arguments.record_log else ()
+    inject_patch(pytest.MonkeyPatch(), directory, shorten_record_log)
     outcome_counts: Counter[str] = Counter()
     start_time = time.monotonic()
-    for mode, flip, outcome in run_trials(directory, arguments.flip_count, generator):
+    for mode, flip, outcome in run_trials(directory, arguments.flip_count, generator, kinds):
         seconds = round(time.monotonic() - start_time, 1)
         fields = {"seconds": seconds, "mode": mode, "outcome": outcome} | flip._asdict()
         print(json.dumps(fields, default=str), flush=True)

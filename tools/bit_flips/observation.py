@@ -1,11 +1,14 @@
 """What a node serves, for a comparison with what it served before a flip."""
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
+from pathlib import Path
 from typing import NamedTuple
+
+import numpy as np
 
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.operations.client import OperatorClient
-from sparsefed.simulation.run.bit_flips import BitFlip
+from sparsefed.simulation.run.bit_flips import RECORD_LOG_KINDS, BitFlip, flip_random_bit
 
 VIOLATION = "violation"
 
@@ -18,6 +21,16 @@ class Trial(NamedTuple):
     mode: str
     flip: BitFlip
     outcome: str
+
+
+def flip_node_bit(
+    data_directory: Path, generator: np.random.Generator, kinds: Collection[str] = ()
+) -> BitFlip:
+    flip = flip_random_bit(data_directory, generator, kinds)
+    # Only a rebuild of the table needs such a blob.
+    if flip.kind in RECORD_LOG_KINDS and flip.kind != "table" and generator.random() < 0.5:
+        (data_directory / "table" / "header").write_bytes(b"")
+    return flip
 
 
 def create_client(cluster: LocalCluster, node_name: str, retry_seconds: float) -> OperatorClient:

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from contextlib import suppress
 from http import HTTPStatus
 from http.client import HTTPException
@@ -24,10 +24,11 @@ from sparsefed.cluster.etcd.log import CorruptLogError, summarize_log
 from sparsefed.cluster.etcd.process import FIXED_OPTIONS
 from sparsefed.cluster.node.checksummed_json import CorruptFileError
 from sparsefed.cluster.services.blob_maintenance import list_cluster_blobs
+from sparsefed.coordinator.devices.table import RecordTable
 from sparsefed.errors import InputError
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.local_cluster.local_node import LocalNode
-from sparsefed.simulation.run.bit_flips import BitFlip, flip_random_bit
+from sparsefed.simulation.run.bit_flips import BitFlip
 from sparsefed.storage.blob_directory import BlobDirectory
 from sparsefed.storage.blobs import BlobUnavailableError
 from sparsefed.storage.etcd_client import READ_TIMEOUT_SECONDS, EtcdEndpoint
@@ -42,12 +43,14 @@ from tools.bit_flips.observation import (
     Trial,
     ViolationError,
     check_values,
+    flip_node_bit,
     read_values,
 )
 
 DEVICE_COUNT = 30
 QUORUM = 3
 POLL_SECONDS = 0.3
+REPAIR_OUTCOMES = {b'"device_table_rebuilt"': "table rebuilt", b'"etcd_rejoin"': "member rejoined"}
 MODE_SHARES = {
     "running": 0.6,
     "node restarts": 0.15,
@@ -71,6 +74,7 @@ def run_trials(
     directory: Path,
     flip_count: int,
     generator: np.random.Generator,
+    kinds: Collection[str],
     mode_shares: Mapping[str, float],
     node_count: int,
     python: str,
@@ -90,7 +94,7 @@ def run_trials(
             asyncio.run(truncate_etcd_log(fleet.cluster))
             while flip_count:
                 flip_count -= 1
-                yield (trial := _run_trial(fleet, generator, mode_shares))
+                yield (trial := _run_trial(fleet, generator, kinds, mode_shares))
                 if trial.outcome.startswith(VIOLATION):
                     break
             else:
@@ -100,7 +104,10 @@ def run_trials(
 
 
 def _run_trial(
-    fleet: ScriptedFleet, generator: np.random.Generator, mode_shares: Mapping[str, float]
+    fleet: ScriptedFleet,
+    generator: np.random.Generator,
+    kinds: Collection[str],
+    mode_shares: Mapping[str, float],
 ) -> Trial:
     cluster = fleet.cluster
     nodes = list(cluster.nodes.values())
@@ -113,7 +120,7 @@ def _run_trial(
     expected = dict(read_values(cluster, node.name))
     log_size = node.log_path.stat().st_size
     inject_flip = _inject_flip if mode in MODE_SHARES else _inject_flip_with_failure
-    flip = inject_flip(cluster, node, other_nodes, mode, generator)
+    flip = inject_flip(cluster, node, other_nodes, mode, generator, kinds)
     try:
         check_values(read_values(cluster, node.name), expected)
         cluster.wait_until_ready()
@@ -125,7 +132,8 @@ def _run_trial(
     except (ViolationError, AssertionError, OSError, InputError) as error:
         return Trial(mode, flip, f"{VIOLATION}: {error!r}")
     log = node.log_path.read_bytes()[log_size:]
-    return Trial(mode, flip, "member rejoined" if b'"etcd_rejoin"' in log else "intact")
+    outcomes = (outcome for event, outcome in REPAIR_OUTCOMES.items() if event in log)
+    return Trial(mode, flip, next(outcomes, "intact"))
 
 
 def _inject_flip(
@@ -134,6 +142,7 @@ def _inject_flip(
     other_nodes: list[LocalNode],
     mode: str,
     generator: np.random.Generator,
+    kinds: Collection[str],
 ) -> BitFlip:
     if mode == "all nodes restart":
         cluster.stop()
@@ -141,7 +150,7 @@ def _inject_flip(
         node.drain()
     node.pause()
     node.wait_until_paused()
-    flip = flip_random_bit(node.data_directory, generator)
+    flip = flip_node_bit(node.data_directory, generator, kinds)
     node.resume()
     if mode == "another node rejoins empty":
         other_nodes[0].kill()  # Without a stop record, it replaces its data with a copy.
@@ -155,6 +164,7 @@ def _inject_flip_with_failure(
     other_nodes: list[LocalNode],
     mode: str,
     generator: np.random.Generator,
+    kinds: Collection[str],
 ) -> BitFlip:
     if mode == "a paused voter gets a copy":
         for other_node in other_nodes:
@@ -170,15 +180,17 @@ def _inject_flip_with_failure(
         node.drain()
     node.pause()
     node.wait_until_paused()
-    flip = _flip_targeted_bit(node.data_directory, generator)
+    flip = _flip_targeted_bit(node.data_directory, generator, kinds)
     for paused_node in (node, *other_nodes):
         paused_node.resume()
     cluster.start()
     return flip
 
 
-def _flip_targeted_bit(data_directory: Path, generator: np.random.Generator) -> BitFlip:
-    sample = generator.random()
+def _flip_targeted_bit(
+    data_directory: Path, generator: np.random.Generator, kinds: Collection[str]
+) -> BitFlip:
+    sample = 1 if kinds else generator.random()
     if sample < ELEMENT_COUNT_SHARE:
         return _flip_element_count(data_directory, generator)
     if sample < ELEMENT_COUNT_SHARE + HISTORY_FILE_SHARE:
@@ -186,7 +198,7 @@ def _flip_targeted_bit(data_directory: Path, generator: np.random.Generator) -> 
         offset, bit_index = divmod(int(generator.integers(8 * path.stat().st_size)), 8)
         flip_bits(path, offset, 1 << bit_index)
         return BitFlip(path.name, path, offset, bit_index)
-    return flip_random_bit(data_directory, generator)
+    return flip_node_bit(data_directory, generator, kinds)
 
 
 def _flip_element_count(data_directory: Path, generator: np.random.Generator) -> BitFlip:
@@ -235,7 +247,7 @@ async def _hash_history(endpoint: EtcdEndpoint, revision: int) -> list[int]:
 
 
 async def _are_copies_intact(cluster: LocalCluster, node: LocalNode) -> bool:
-    """Return whether all members have equal data, and `node` has an intact log and blobs."""
+    """Return whether all members have equal data, and `node` has intact files."""
     request = rpc_pb2.RangeRequest(key=b"\0", range_end=b"\0")
     contents = set()
     try:
@@ -250,6 +262,7 @@ async def _are_copies_intact(cluster: LocalCluster, node: LocalNode) -> bool:
         blobs = BlobDirectory(node.data_directory / "blobs")
         for pointer in pointers:
             blobs.read(pointer.key)
+        RecordTable(node.data_directory / "table").verify_range(range(DEVICE_COUNT))
         check_database_file(node.data_directory / "etcd")
         read_history_times(node.data_directory / "etcd")
         log = summarize_log(node.data_directory / "etcd")

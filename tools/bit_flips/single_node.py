@@ -1,7 +1,7 @@
 """Each trial starts from the same disk. The node must publish the right next version, or stop."""
 
 import copy
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -9,7 +9,7 @@ import numpy as np
 
 from sparsefed.errors import InputError
 from sparsefed.operations.connection import ClusterUnavailableError
-from sparsefed.simulation.run.bit_flips import BitFlip, flip_random_bit
+from sparsefed.simulation.run.bit_flips import BitFlip
 from tests.support.polling import wait_until
 from tests.support.scripted_fleet import ScriptedFleet, run_fleet
 from tools.bit_flips.observation import (
@@ -18,6 +18,7 @@ from tools.bit_flips.observation import (
     ViolationError,
     check_values,
     create_client,
+    flip_node_bit,
     read_values,
 )
 
@@ -28,7 +29,9 @@ QUORUM = 3
 MODES = ("running", "stopped")
 
 
-def run_trials(directory: Path, flip_count: int, generator: np.random.Generator) -> Iterator[Trial]:
+def run_trials(
+    directory: Path, flip_count: int, generator: np.random.Generator, kinds: Collection[str]
+) -> Iterator[Trial]:
     with run_fleet(directory, DEVICE_COUNT, QUORUM) as fleet:
         cluster, node = fleet.cluster, fleet.cluster.nodes[NODE_NAME]
         _create_history(fleet)
@@ -45,7 +48,7 @@ def run_trials(directory: Path, flip_count: int, generator: np.random.Generator)
                 cluster.wait_until_ready()
             node.pause()
             node.wait_until_paused()
-            flip = flip_random_bit(node.data_directory, generator)
+            flip = flip_node_bit(node.data_directory, generator, kinds)
             node.resume()
             if mode == "stopped":
                 node.start()

@@ -6,6 +6,7 @@ Most of a database's bytes are zeros or old copies, so the choice favors those t
 import os
 import struct
 from collections import defaultdict
+from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -13,10 +14,16 @@ from typing import NamedTuple
 import numpy as np
 
 from sparsefed.cluster.etcd.database_file import REVISION_BUCKET, CorruptDatabaseError, list_spans
+from sparsefed.coordinator.devices.log_format import BATCH_KIND, TABLE_KIND
 
 _ANY_BYTE_SHARE = 0.1
 # Of each kind of file: a directory's name, or else a file's. Other kinds have the weight 1.
 _KIND_WEIGHTS = {"db": 14, "metadata.sqlite": 9, "metadata.sqlite-wal": 4, "wal": 2, "blobs": 2}
+_KIND_WEIGHTS |= {"table": 8, "log batch": 3, "table checkpoint": 3}
+_DIRECTORY_KINDS = ("blobs", "cache", "table", "wal")
+_LOG_BLOB_KINDS = {BATCH_KIND: "log batch", TABLE_KIND: "table checkpoint"}
+RECORD_LOG_KINDS = ("table", *_LOG_BLOB_KINDS.values())
+_TABLE_SPAN_BYTES = 16
 # etcd preallocates 64 MB of log.
 _MAXIMUM_READ_BYTES = 16 << 20
 
@@ -32,9 +39,12 @@ class BitFlip(NamedTuple):
     bit_index: int
 
 
-def flip_random_bit(data_directory: Path, generator: np.random.Generator) -> BitFlip:
-    """Flip a bit in place. The node must be stopped or paused."""
+def flip_random_bit(
+    data_directory: Path, generator: np.random.Generator, kinds: Collection[str] = ()
+) -> BitFlip:
+    """Flip a bit in place, in a file of `kinds` or of any. The node must be stopped or paused."""
     paths = _list_files(data_directory)
+    paths = {kind: paths[kind] for kind in kinds if kind in paths} or paths
     weights = np.array([_KIND_WEIGHTS.get(kind, 1) for kind in paths])
     kind = list(paths)[generator.choice(len(paths), p=weights / weights.sum())]
     path = paths[kind][generator.integers(len(paths[kind]))]
@@ -53,7 +63,9 @@ def _list_files(data_directory: Path) -> dict[str, list[Path]]:
     for path in sorted(data_directory.rglob("*")):
         if path.suffix != ".tmp" and path.is_file() and path.stat().st_size:
             names = path.relative_to(data_directory).parts
-            kind = next((name for name in names if name in ("blobs", "cache", "wal")), path.name)
+            kind = next((name for name in names if name in _DIRECTORY_KINDS), path.name)
+            if kind == "blobs":
+                kind = _LOG_BLOB_KINDS.get(path.name.partition(".")[0], kind)
             paths["snap" if path.suffix == ".snap" else kind].append(path)
     return paths
 
@@ -63,6 +75,10 @@ def _list_live_spans(path: Path, data: bytes) -> list[range]:
     if path.name == "db":
         with suppress(CorruptDatabaseError):  # From an earlier flip.
             return _list_etcd_spans(data)
+    if path.parent.name == "table":
+        starts = range(0, len(data), _TABLE_SPAN_BYTES)
+        spans = (range(start, min(start + _TABLE_SPAN_BYTES, len(data))) for start in starts)
+        return [span for span in spans if any(data[span.start : span.stop])]
     if path.suffix in (".sqlite", ".sqlite-wal"):
         pages = _locate_sqlite_pages(path.with_suffix(".sqlite")).values()
         offsets = [offset for page_path, offset in pages if page_path == path]
