@@ -10,7 +10,7 @@ from sparsefed.cluster.rotation.certificates import rotate_certificates
 from sparsefed.coordinator.models.blob_holds import HOLD_VERSION_COUNT
 from sparsefed.errors import InputError
 from sparsefed.operations.backup.archive import read_archive
-from sparsefed.operations.backup.messages import BackupContents
+from sparsefed.operations.backup.messages import RECORD_PAGE_SIZE, BackupContents, BackupHeader
 from sparsefed.operations.backup.transfer import create_backup, restore_backup
 from tests.support.backups import call_after_request, lose_all_disks, restart_nodes, train_rounds
 from tests.support.operated_cluster import run_operated_cluster
@@ -20,9 +20,12 @@ pytestmark = pytest.mark.integration
 
 
 def assert_cluster_holds(cluster, path):
+    def read_parts(path):
+        return [part for part in read_archive(path) if not isinstance(part, BackupHeader)]
+
     copy_path = path.with_name("copy")
     create_backup(cluster.client, copy_path)
-    assert list(read_archive(copy_path))[1:] == list(read_archive(path))[1:]
+    assert read_parts(copy_path) == read_parts(path)
 
 
 def test_restore_applies_revocations_and_settings_and_says_what_is_lost(cluster, path):
@@ -74,7 +77,7 @@ def test_interrupted_restore_serves_nothing_and_can_be_repeated(cluster, path, m
         raise InterruptedError
 
     lose_all_disks(cluster)
-    for step in ("begin", "blobs", "entries"):
+    for step in ("begin", "blobs", "entries", "records"):
         call_after_request(monkeypatch, step, interrupt_restore)
         with pytest.raises(InterruptedError):
             restore_backup(cluster.client, path, revoked_ids=["a"])
@@ -85,6 +88,46 @@ def test_interrupted_restore_serves_nothing_and_can_be_repeated(cluster, path, m
 
     cluster.cluster.wait_until_ready()
     assert_cluster_holds(cluster, path)
+
+
+@pytest.mark.parametrize("cluster", [3], indirect=True)
+def test_restore_does_not_count_on_records_that_a_lost_disk_had(cluster, path, monkeypatch):
+    lose_all_disks(cluster)
+    call_after_request(monkeypatch, "records", lambda: lose_blobs(cluster))
+
+    with pytest.raises(InputError, match="a node restarted"):
+        restore_backup(cluster.client, path)
+
+    restore_backup(cluster.client, path)
+    assert_cluster_holds(cluster, path)
+
+
+def lose_blobs(cluster):
+    for node in cluster.cluster.nodes.values():
+        node.kill()
+        for path in node.data_directory.glob("blobs/table.*"):
+            path.unlink()
+    cluster.cluster.start()
+    for name in cluster.cluster.nodes:
+        wait_until(
+            lambda name=name: "sparsefed restore" in cluster.cluster.get_unready_reason(name)
+        )
+
+
+def test_records_of_several_pages_are_restored_and_revoked(cluster, path):
+    rows = [(f"ap-{number}", "Oslo", 128) for number in range(2, 2 * RECORD_PAGE_SIZE + 5)]
+    cluster.client.enroll_devices(rows)
+    create_backup(cluster.client, path)
+    numbers = range(RECORD_PAGE_SIZE - 1, len(rows) + 2, RECORD_PAGE_SIZE // 4)
+    lose_all_disks(cluster)
+
+    restore_backup(cluster.client, path, revoked_ids=[f"ap-{numbers[-1]}"])
+
+    records = cluster.client.get_device_records(numbers)
+    assert [(record.device_id, record.revoked) for record in records] == [
+        (f"ap-{number}", number == numbers[-1]) for number in numbers
+    ]
+    assert cluster.client.get_status().device_count == len(rows) + 2
 
 
 def test_rotation_does_not_wait_for_an_interrupted_restore(cluster, path, monkeypatch):
