@@ -5,10 +5,10 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from sparsefed.coordinator.devices.keys import get_device_key
 from sparsefed.coordinator.devices.records import encode_record
 from sparsefed.coordinator.devices.totals import scanner as scanner_module
 from sparsefed.coordinator.devices.totals.scanner import FleetScanner
+from sparsefed.coordinator.migration.devices import get_device_key
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import initialize_cluster
 from sparsefed.coordinator.state.view import read_view

@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from sparsefed.coordinator.devices.keys import get_device_key
+from sparsefed.coordinator.migration.devices import get_device_key
 from sparsefed.device.service import open_agent
 from sparsefed.operations.enrollment import EnrollmentRequest, InventoryRow, Registrar
 from tests.support.coordinator_harness import CoordinatorHarness

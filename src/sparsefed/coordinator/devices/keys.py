@@ -1,8 +1,6 @@
-"""The keys of the device records and their index. `state.schema` has their rows."""
+"""The keys of the record log and the device counts. `state.schema` has their rows."""
 
 DEVICE_COUNTS_KEY = "device_counts"
-DEVICE_PREFIX = "device/"
-LOOKUP_PREFIX = "lookup/"
 LOG_PREFIX = "log/"
 # These two follow all pages, so one range read returns them with the newest entries.
 CLAIM_KEY = "log/~claim"
@@ -23,11 +21,3 @@ def parse_log_key(key: str) -> tuple[int, int]:
     """Return the page and the batch ID, which is 0 for the result of `get_page_key`."""
     _, page, batch_id = key.split("/")
     return int(page, 16), int(batch_id or "0", 16)
-
-
-def get_device_key(device_number: int) -> str:
-    return f"{DEVICE_PREFIX}{device_number:010}"
-
-
-def get_lookup_key(page_index: int) -> str:
-    return f"{LOOKUP_PREFIX}{page_index:010}"

@@ -240,15 +240,6 @@ class DeviceCounts(Record, frozen=True):
     by_tier: dict[int, int]
 
 
-class LookupPage(Record, frozen=True):
-    """The devices of one enrollment, or of one batch of a migration or restore. It is immutable."""
-
-    FORMAT_VERSION: ClassVar[bytes] = b"\x02"
-
-    items: bytes
-    """Little-endian uint64: the XXH32 of an ID or a factory key, and below it a device number."""
-
-
 _ENCODER = msgspec.msgpack.Encoder()
 _DECODER = msgspec.msgpack.Decoder(DeviceRecord)
 

@@ -71,12 +71,6 @@ class DeviceStore:
     async def scan_range(self, numbers: range) -> list[DeviceRecord]:
         return [device.record for device in await self.read_range(numbers)]
 
-    async def export_range(self, numbers: range) -> dict[str, bytes]:
-        """Like `read_range`, as the entries of a backup."""
-        rows = await self._log.read(lambda table: table.read_rows(numbers))
-        pairs = zip(numbers, rows, strict=True)
-        return {keys.get_device_key(number): row[1] for number, row in pairs if row}
-
     async def read_devices(self, numbers: Sequence[int]) -> list[StoredDevice]:
         """Return the devices with `numbers`. Raise InputError if one does not exist."""
         devices = await self.read_optional(numbers) if numbers else []

@@ -13,15 +13,11 @@ import msgspec
 
 from sparsefed.coordinator.devices.keys import (
     DEVICE_COUNTS_KEY,
-    DEVICE_PREFIX,
     LOG_PREFIX,
-    LOOKUP_PREFIX,
     TABLE_CHECKPOINT_KEY,
 )
 from sparsefed.coordinator.devices.records import (
     DeviceCounts,
-    DeviceRecord,
-    LookupPage,
 )
 from sparsefed.coordinator.fleet.keys import (
     CLOCK_KEY,
@@ -87,10 +83,6 @@ class BackupPolicy(Enum):
     HEADER = auto()
     """A restore writes these at its start or its end."""
     COPIED = auto()
-    PAGED = auto()
-    """The client downloads the device records in pages, and reconciles them with the segments."""
-    DERIVED = auto()
-    """A restore computes these from the device records."""
     EXCLUDED = auto()
     """Of one cluster's nodes, or a credential that may have been revoked since the backup."""
 
@@ -122,8 +114,6 @@ SCHEMA = {
     ARCHIVE_PREFIX: KeySchema(VersionArchive, group=SnapshotGroup.VERSIONS),
     SNAPSHOT_PREFIX: KeySchema(Snapshot, group=SnapshotGroup.VERSIONS),
     QUALITY_PREFIX: KeySchema(StoredQuality, group=SnapshotGroup.VERSIONS),
-    DEVICE_PREFIX: KeySchema(DeviceRecord, BackupPolicy.PAGED, None),
-    LOOKUP_PREFIX: KeySchema(LookupPage, BackupPolicy.DERIVED, None),
     records.TOKENS_KEY: _exclude_key(records.NamedTokens),
     LOG_PREFIX: _exclude_key(None),
     TABLE_CHECKPOINT_KEY: _exclude_key(None),
