@@ -96,7 +96,8 @@ async def _filter_segments(
         if key not in others and key >= first_key
     }
     accepted = await select_accepted(context.log, segments, needs_witness=True)
-    return others | {key: records.encode_value(segment) for key, segment in accepted.items()}
+    # Their blobs are downloaded first, because they expire first.
+    return {key: records.encode_value(segment) for key, segment in accepted.items()} | others
 
 
 def list_updates(values: Mapping[str, bytes], first_version: int, head_version: int) -> Updates:
