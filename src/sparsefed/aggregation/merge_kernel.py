@@ -1,24 +1,23 @@
-"""Adds many ternary blocks to a large sum with few cache misses.
+"""Adds many ternary blocks to a large sum with few cache misses and few instructions.
 
 At 1% density, each value of an update falls on a cache line of its own, so adding updates one by
-one runs at the latency of memory. Here all blocks of a group advance together through one tile of
-the sum at a time, which stays in the L2 cache. See journal/merge-kernel.md.
+one runs at the latency of memory. Here all blocks advance together through the sum, by chunks of
+values, so the part that they touch stays in the L2 cache. A chunk is decoded by vector
+instructions into arrays in the L1 cache. See journal/merge-kernel.md.
 
 Numba checks no bounds, and with unsigned indices not even the sign. So `_parse_blocks` checks every
 offset and count that the other kernels use.
 """
 
-import threading
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any, cast
+from typing import Any
 
 import numba
 import numpy as np
-from numba.cpython.unsafe import numbers
 from numpy import uint64
 from numpy.typing import NDArray
 
+from sparsefed.aggregation.intrinsics import prefetch_element, store_shifted_row
 from sparsefed.compression.blocks import BLOCK_SIZE, FORMAT_VERSION
 from sparsefed.compression.codec import add_payload
 from sparsefed.compression.rice import PARAMETER_LIMIT
@@ -26,9 +25,8 @@ from sparsefed.compression.varint import Buffer, CodecError
 
 _THREAD_COUNT = 3
 _TILE_SIZE = 1 << 15
-_GROUP_VALUE_COUNT = 1 << 22
-# The low bits of a gap must fit one byte. Sparser blocks have few values.
-_MAXIMUM_PARAMETER = 8
+_CHUNK_SIZE = 1024
+_CACHE_LINE_BYTES = 64
 # More than any field needs, and too few for a sum of offsets to overflow.
 _MAXIMUM_VARINT_BITS = 56
 
@@ -42,28 +40,19 @@ _BLOCK_DTYPE = np.dtype(
         )
     ]
 )
-# A block's next value has the bytes `rank` of the transposed planes and the lowest set bit of
-# `word`. Its index in the tile is `base + low bits + (bit position << parameter)`.
-_CURSOR_DTYPE = np.dtype(
-    [(name, uint64) for name in ("rank", "stop_rank", "word")]
-    + [(name, np.int64) for name in ("word_offset", "base")]
-)
+# Of a block's first `rank` values: the zero bits in the unary code, and their last index without
+# the quotients.
+_CURSOR_DTYPE = np.dtype([(name, np.int64) for name in ("rank", "zero_count", "low_index")])
+
+_BITS = np.unpackbits(np.arange(256, dtype=np.uint8)[:, None], axis=1, bitorder="little")
+# By the value of a byte: its one bits; the zero bits before each of them; its signs as 8 int8.
+_ONE_COUNTS = _BITS.sum(axis=1, dtype=np.uint8)
+_ZERO_COUNTS = np.uint32(np.argsort(1 - _BITS, axis=1, stable=True) - np.arange(8)).ravel()
+_SIGNS = (1 - 2 * _BITS.view(np.int8)).view(uint64).ravel()
 
 Blocks = NDArray[np.void]
 Sums = NDArray[np.signedinteger[Any]]
 
-_count_trailing_zeros = cast(Callable[[uint64], uint64], numbers.trailing_zeros)
-
-
-class _Buffers(threading.local):
-    """Reused, because faulting in new pages would cost as much as decoding."""
-
-    def __init__(self) -> None:
-        word_count = (_GROUP_VALUE_COUNT + BLOCK_SIZE) // 8
-        self.low_words, self.sign_words = np.empty((2, word_count), uint64)
-
-
-_buffers = _Buffers()
 _threads = ThreadPoolExecutor(_THREAD_COUNT, "merge")
 
 
@@ -76,20 +65,17 @@ def add_updates(sums: Sums, payloads: Buffer) -> None:
     blocks = _parse_blocks(data)
     if (blocks["start"] >= len(sums)).any():
         raise CodecError(f"index {blocks['start'].max()} is outside a vector of size {len(sums)}")
-    is_ternary, is_dense = blocks["excess_count"] == 0, blocks["parameter"] <= _MAXIMUM_PARAMETER
+    is_ternary = blocks["excess_count"] == 0
     for block in blocks[~is_ternary]:
         add_payload(sums, data[block["offset"] : block["stop_offset"]].data)
-    _add_sparse_blocks(sums, data, blocks[is_ternary & ~is_dense])
-    blocks = blocks[is_ternary & is_dense]
-    range_indices = blocks["start"] // BLOCK_SIZE
+    range_indices = np.where(is_ternary, blocks["start"] // BLOCK_SIZE, -1)
 
     def add_range(range_index: int) -> None:
         range_sums = sums[range_index * BLOCK_SIZE :][:BLOCK_SIZE]
-        for group in _split_groups(blocks[range_indices == range_index]):
-            _add_group(range_sums, data, group, _buffers.low_words, _buffers.sign_words)
+        _add_blocks(range_sums, data, blocks.compress(range_indices == range_index))
 
     # The ranges are disjoint, and the kernels release the GIL.
-    list(_threads.map(add_range, np.unique(range_indices)))
+    list(_threads.map(add_range, np.unique(range_indices[is_ternary])))
 
 
 def compute_change_bound(payloads: Buffer) -> float:
@@ -101,13 +87,6 @@ def compute_change_bound(payloads: Buffer) -> float:
 def _view_bytes(payloads: Buffer) -> NDArray[np.uint8]:
     # Numba would compile the kernels once more for a writable array.
     return np.frombuffer(memoryview(payloads).toreadonly(), np.uint8)
-
-
-def _split_groups(blocks: Blocks) -> list[Blocks]:
-    """Split `blocks` into groups whose transposed planes fit the buffers."""
-    padded_counts = (blocks["value_count"] + 7) // 8 * 8
-    group_indices = np.cumsum(padded_counts) // _GROUP_VALUE_COUNT
-    return np.split(blocks, np.flatnonzero(np.diff(group_indices)) + 1)
 
 
 @numba.njit(nogil=True)
@@ -169,48 +148,152 @@ def _read_rice(data: NDArray[np.uint8], offset: int, count: int) -> tuple[int, i
 
 
 @numba.njit(nogil=True)
-def _add_sparse_blocks(sums: Sums, data: NDArray[np.uint8], blocks: Blocks) -> None:
-    """Add `blocks` with any Rice parameter directly to `sums`."""
-    for block in blocks:
-        count, parameter, rank = block["value_count"], block["parameter"], 0
-        indices = np.empty(count, np.int64)
-        for offset in range(block["unary_offset"], block["signs_offset"]):
-            byte = uint64(data[offset])
-            while byte and rank < count:
-                position = 8 * (offset - block["unary_offset"]) + np.int64(
-                    _count_trailing_zeros(byte)
-                )
-                indices[rank] = (position - rank) << parameter  # The sum of the quotients so far.
-                byte &= byte - uint64(1)
-                rank += 1
-        if rank < count:
-            raise CodecError("a block has fewer indices than its value count")
-        low_sum, plane_length = block["start"], (count + 7) // 8
-        for rank in range(count):
-            for plane in range(parameter):
-                offset = block["planes_offset"] + plane * plane_length + (rank >> 3)
-                low_sum += (np.int64(data[uint64(offset)]) >> (rank & 7) & 1) << plane
-            indices[rank] += low_sum + rank
-        # In a loop of their own, the cache misses overlap.
-        for rank in range(count):
-            if not 0 <= indices[rank] < len(sums):
-                raise CodecError("a block has an index outside the vector")
-            is_negative = np.int64(data[block["signs_offset"] + (rank >> 3)]) >> (rank & 7) & 1
-            sums[indices[rank]] += block["magnitude"] * (1 - 2 * is_negative)
+def _add_blocks(sums: Sums, data: NDArray[np.uint8], blocks: Blocks) -> None:
+    """Add `blocks` to `sums`, which is their range of BLOCK_SIZE indices."""
+    cursors, next_indices = np.empty(len(blocks), _CURSOR_DTYPE), np.empty(len(blocks), np.int64)
+    for index in range(len(blocks)):
+        next_indices[index] = blocks[index]["start"] % BLOCK_SIZE
+        cursor = cursors[index]
+        cursor["rank"], cursor["zero_count"], cursor["low_index"] = 0, 0, next_indices[index] - 1
+    high_parts = np.empty(_CHUNK_SIZE + 8, np.uint32)
+    low_words, sign_words = np.empty(_CHUNK_SIZE // 8, uint64), np.empty(_CHUNK_SIZE // 8, uint64)
+    low_bits, signs = low_words.view(np.uint8), sign_words.view(np.int8)
+    for tile_stop in range(_TILE_SIZE, BLOCK_SIZE + 2 * _TILE_SIZE, _TILE_SIZE):
+        # The part of the sum that this tile's chunks enter, at 1% density.
+        start = min(tile_stop + 2 * _TILE_SIZE, len(sums))
+        for index in range(start, min(start + _TILE_SIZE, len(sums)), _CACHE_LINE_BYTES // 4):
+            prefetch_element(sums, index)
+        for block_index in range(len(blocks)):
+            if block_index + 1 < len(blocks) and next_indices[block_index + 1] < tile_stop:
+                _prefetch_chunk(data, blocks[block_index + 1], cursors[block_index + 1])
+            # A chunk may extend beyond the tile, which only orders the work.
+            while next_indices[block_index] < tile_stop:
+                block, cursor = blocks[block_index], cursors[block_index]
+                count = min(block["value_count"] - cursor["rank"], _CHUNK_SIZE)
+                # The callees raise nothing, or Numba would count references to their arrays.
+                if not _decode_quotients(data, block, cursor, count, high_parts):
+                    raise CodecError("a block has fewer indices than its value count")
+                _decode_planes(data, block, cursor["rank"], count, low_words, sign_words)
+                wide_sum = _add_wide_planes(data, block, cursor["rank"], count, high_parts)
+                index = _add_chunk(sums, block, cursor, count, high_parts, low_bits, signs)
+                if index >= len(sums):
+                    raise CodecError("a block has an index outside the vector")
+                cursor["rank"] += count
+                cursor["low_index"] += wide_sum
+                is_finished = cursor["rank"] == block["value_count"]
+                next_indices[block_index] = 2 * BLOCK_SIZE if is_finished else index + 1
 
 
 @numba.njit(nogil=True)
-def _transpose_planes(planes: NDArray[np.uint8], plane_count: int, words: NDArray[uint64]) -> None:
-    """Turn up to 8 bit planes into one byte per value, in loops that LLVM vectorizes."""
-    words[:] = 0
-    for plane_index in range(plane_count):
-        plane = planes[plane_index * len(words) :]
-        for index in range(len(words)):
-            words[index] |= uint64(plane[index]) << uint64(8 * plane_index)
-    for index in range(len(words)):
-        word = _swap_bits(words[index], uint64(7), uint64(0x00AA00AA00AA00AA))
+def _prefetch_chunk(data: NDArray[np.uint8], block: np.void, cursor: np.void) -> None:
+    """A chunk lies in about ten places, and the processor follows far fewer streams."""
+    first_byte, plane_length = cursor["rank"] // 8, (block["value_count"] + 7) // 8
+    unary_offset = block["unary_offset"] + (cursor["rank"] + cursor["zero_count"]) // 8
+    for extra_bytes in range(0, _CHUNK_SIZE // 8 + 1, _CACHE_LINE_BYTES):
+        for plane in range(block["parameter"]):
+            prefetch_element(
+                data, block["planes_offset"] + plane * plane_length + first_byte + extra_bytes
+            )
+        prefetch_element(data, block["signs_offset"] + first_byte + extra_bytes)
+        prefetch_element(data, unary_offset + 2 * extra_bytes)
+        prefetch_element(data, unary_offset + 2 * extra_bytes + _CACHE_LINE_BYTES)
+
+
+@numba.njit(nogil=True)
+def _add_chunk(
+    sums: Sums,
+    block: np.void,
+    cursor: np.void,
+    count: int,
+    high_parts: NDArray[np.uint32],
+    low_bits: NDArray[np.uint8],
+    signs: NDArray[np.int8],
+) -> int:
+    """Return the last index. Add the values only if it is inside `sums`."""
+    low_index, magnitude = cursor["low_index"], block["magnitude"]
+    low_sum = largest_part = np.uint32(0)
+    for rank in range(uint64(count)):
+        low_sum = np.uint32(low_sum + low_bits[rank])
+        largest_part = max(largest_part, high_parts[rank])  # Invalid ones can have overflowed.
+    cursor["low_index"] += count + np.int64(low_sum)
+    last_index: int = cursor["low_index"] + np.int64(largest_part)
+    for rank in range(uint64(count if last_index < len(sums) else 0)):
+        low_index += np.int64(low_bits[rank]) + 1
+        sums[uint64(low_index) + high_parts[rank]] += magnitude * signs[rank]
+    return last_index
+
+
+@numba.njit(nogil=True)
+def _decode_quotients(
+    data: NDArray[np.uint8],
+    block: np.void,
+    cursor: np.void,
+    count: int,
+    high_parts: NDArray[np.uint32],
+) -> bool:
+    """Store the shifted running sums of the next `count` quotients, unless the code ends first."""
+    parameter, bit_position = block["parameter"], cursor["rank"] + cursor["zero_count"]
+    offset, stop_offset = block["unary_offset"] + (bit_position >> 3), block["signs_offset"]
+    # The masked bits of the first byte would count as zeros.
+    zero_count, mask = cursor["zero_count"] - (bit_position & 7), 0xFF << (bit_position & 7)
+    rank = 0
+    while rank < count and offset < stop_offset:
+        byte = uint64(data[uint64(offset)] & mask)
+        store_shifted_row(high_parts, rank, _ZERO_COUNTS, 8 * np.int64(byte), zero_count, parameter)
+        one_count = np.int64(_ONE_COUNTS[byte])
+        rank, zero_count, offset, mask = (
+            rank + one_count,
+            zero_count + 8 - one_count,
+            offset + 1,
+            -1,
+        )
+    cursor["zero_count"] = high_parts[count - 1] >> parameter
+    return rank >= count
+
+
+@numba.njit(nogil=True)
+def _decode_planes(
+    data: NDArray[np.uint8],
+    block: np.void,
+    first_rank: int,
+    count: int,
+    low_words: NDArray[uint64],
+    sign_words: NDArray[uint64],
+) -> None:
+    """Turn the lowest 8 bit planes and the signs into one byte per value."""
+    word_count, plane_length = (count + 7) // 8, (block["value_count"] + 7) // 8
+    offset = block["signs_offset"] + first_rank // 8
+    for index in range(word_count):
+        sign_words[uint64(index)] = _SIGNS[data[uint64(offset + index)]]
+    for index in range(word_count):
+        low_words[uint64(index)] = 0
+    for plane in range(min(block["parameter"], 8)):
+        offset = block["planes_offset"] + plane * plane_length + first_rank // 8
+        for index in range(word_count):
+            low_words[uint64(index)] |= uint64(data[uint64(offset + index)]) << uint64(8 * plane)
+    for index in range(word_count if block["parameter"] else 0):
+        word = _swap_bits(low_words[uint64(index)], uint64(7), uint64(0x00AA00AA00AA00AA))
         word = _swap_bits(word, uint64(14), uint64(0x0000CCCC0000CCCC))
-        words[index] = _swap_bits(word, uint64(28), uint64(0x00000000F0F0F0F0))
+        low_words[uint64(index)] = _swap_bits(word, uint64(28), uint64(0x00000000F0F0F0F0))
+
+
+@numba.njit(nogil=True)
+def _add_wide_planes(
+    data: NDArray[np.uint8],
+    block: np.void,
+    first_rank: int,
+    count: int,
+    high_parts: NDArray[np.uint32],
+) -> int:
+    """Add the running sums of the further planes, which few values have. Return their total."""
+    total, plane_length = 0, (block["value_count"] + 7) // 8
+    for plane in range(8, block["parameter"]):
+        offset, plane_sum = block["planes_offset"] + plane * plane_length + first_rank // 8, 0
+        for rank in range(count):
+            plane_sum += (np.int64(data[uint64(offset + (rank >> 3))]) >> (rank & 7) & 1) << plane
+            high_parts[uint64(rank)] += plane_sum
+        total += plane_sum
+    return total
 
 
 @numba.njit(nogil=True)
@@ -218,81 +301,3 @@ def _swap_bits(word: uint64, distance: uint64, mask: uint64) -> uint64:
     """Exchange the bits of `mask` with those `distance` positions higher."""
     difference = (word ^ word >> distance) & mask
     return word ^ difference ^ difference << distance
-
-
-@numba.njit(nogil=True)
-def _load_word(data: NDArray[np.uint8], offset: int) -> uint64:
-    """Return up to 8 bytes from `offset` on, in little-endian order. A block has at least 8."""
-    start, word = min(offset, len(data) - 8), uint64(0)
-    for index in range(8):
-        word |= uint64(data[uint64(start + index)]) << uint64(8 * index)
-    return word >> uint64(8 * (offset - start))
-
-
-@numba.njit(nogil=True)
-def _add_group(
-    sums: Sums,
-    data: NDArray[np.uint8],
-    blocks: Blocks,
-    low_words: NDArray[uint64],
-    sign_words: NDArray[uint64],
-) -> None:
-    """Add `blocks` to `sums`, which is their range of BLOCK_SIZE indices."""
-    cursors = np.empty(len(blocks), _CURSOR_DTYPE)
-    first_word = 0
-    for index in range(len(blocks)):
-        block, cursor = blocks[index], cursors[index]
-        words = slice(first_word, first_word + (block["value_count"] + 7) // 8)
-        _transpose_planes(data[block["planes_offset"] :], block["parameter"], low_words[words])
-        _transpose_planes(data[block["signs_offset"] :], 1, sign_words[words])
-        cursor["rank"], cursor["stop_rank"] = 8 * first_word, 8 * first_word + block["value_count"]
-        cursor["word_offset"] = block["unary_offset"]
-        cursor["word"] = _load_word(data, block["unary_offset"])
-        cursor["base"] = block["start"] % BLOCK_SIZE
-        first_word = words.stop
-    low_bits, signs = low_words.view(np.uint8), sign_words.view(np.uint8)
-    tile = np.empty(_TILE_SIZE, np.int64)
-    for tile_start in range(0, len(sums), _TILE_SIZE):
-        tile[:] = 0
-        for index in range(len(blocks)):
-            _add_block_to_tile(tile, data, low_bits, signs, blocks[index], cursors[index])
-        target = sums[tile_start : tile_start + _TILE_SIZE]
-        for index in range(len(target)):
-            target[index] += tile[index]
-        if tile[len(target) :].any():
-            raise CodecError("a block has an index outside the vector")
-    for index in range(len(blocks)):
-        if cursors[index]["rank"] != cursors[index]["stop_rank"]:
-            raise CodecError("a block has fewer indices in its range than its value count")
-
-
-@numba.njit(nogil=True)
-def _add_block_to_tile(
-    tile: NDArray[np.int64],
-    data: NDArray[np.uint8],
-    low_bits: NDArray[np.uint8],
-    signs: NDArray[np.uint8],
-    block: np.void,
-    cursor: np.void,
-) -> None:
-    """Add the block's values up to the end of the tile, and move `cursor` to the next tile."""
-    rank, word, base = cursor["rank"], cursor["word"], cursor["base"]
-    stop_rank, parameter, magnitude = cursor["stop_rank"], block["parameter"], block["magnitude"]
-    while rank < stop_rank:
-        if word == 0:
-            cursor["word_offset"] += 8
-            if cursor["word_offset"] >= block["signs_offset"]:
-                break
-            word = _load_word(data, cursor["word_offset"])
-            base += 64 << parameter
-            continue
-        low_part = base + np.int64(low_bits[rank])
-        index = uint64(low_part + (np.int64(_count_trailing_zeros(word)) << parameter))
-        if index >= _TILE_SIZE:
-            break
-        tile[index] += magnitude - 2 * magnitude * np.int64(signs[rank])
-        # The value's terminating bit precedes the next one's, but is no part of a quotient.
-        base = low_part + 1 - (1 << parameter)
-        word &= word - uint64(1)
-        rank += uint64(1)
-    cursor["rank"], cursor["word"], cursor["base"] = rank, word, base - _TILE_SIZE

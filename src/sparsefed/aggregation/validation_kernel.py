@@ -4,14 +4,13 @@ The kernel only accepts. The codec judges every other payload, so it alone defin
 """
 
 import math
-from collections.abc import Callable
 from typing import Any, cast
 
 import numba
 import numpy as np
-from numba.extending import intrinsic
 from numpy.typing import NDArray
 
+from sparsefed.aggregation.intrinsics import count_byte_ones
 from sparsefed.compression import codec
 from sparsefed.compression.blocks import BLOCK_SIZE, FORMAT_VERSION, MAXIMUM_MAGNITUDE
 from sparsefed.compression.rice import PARAMETER_LIMIT
@@ -35,13 +34,6 @@ def compute_update_norm(payload: bytes, size: int) -> float:
         if square_sum != _NOT_ACCEPTED:
             return math.sqrt(square_sum)
     return codec.inspect_update(payload, size).norm
-
-
-def _define_population_count(typing_context: Any, value: Any) -> Any:
-    return value(value), lambda context, builder, signature, values: builder.ctpop(values[0])
-
-
-_count_byte_ones = cast(Callable[[np.uint8], int], cast(Any, intrinsic)(_define_population_count))
 
 
 @numba.njit()
@@ -112,5 +104,5 @@ def _sum_rice_values(
 def _count_ones(data: NDArray[np.uint8], offset: int, length: int) -> int:
     total = 0
     for index in range(length):  # With an unsigned index, LLVM vectorizes the loop.
-        total += _count_byte_ones(data[np.uint64(offset + index)])
+        total += count_byte_ones(data[np.uint64(offset + index)])
     return total
