@@ -47,14 +47,14 @@ def update_factors(manifest: Manifest, factors: Floats, means: Floats) -> list[B
     """Add the mean update `means` to the flat array `factors`, and decompose them."""
 
     def update_block(part: tuple[NDArray[np.intp], Floats, Floats]) -> Block:
-        indices, left, right = part
+        indices, left, right = np.ascontiguousarray(part[0]), *part[1:]
         matrix = means[indices]
         return Block(indices, _update_factor(left, matrix), _update_factor(right, matrix.T))
 
     parts = []
     for indices in _generate_block_indices(manifest):
         left, right, factors = np.split(factors, np.cumsum(np.square(indices.shape)))
-        parts.append((np.ascontiguousarray(indices), left, right))
+        parts.append((indices, left, right))
     return process_parts(update_block, parts)
 
 

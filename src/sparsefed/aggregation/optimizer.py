@@ -1,7 +1,7 @@
 """The server optimizer: turns a version's integer sums into the next master weights."""
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from typing import Any
@@ -15,7 +15,7 @@ from sparsefed.budget.regularization import is_tuned_forecaster
 from sparsefed.compression.change import CHANGE_NORM_LIMIT
 from sparsefed.model.fixed_point import FRACTION_BITS
 from sparsefed.model.manifest import Manifest
-from sparsefed.process.threads import process_parts
+from sparsefed.process.threads import Result, process_parts
 
 _CHUNK_SIZE = 1 << 16  # Temporaries of this many elements stay in the L2 cache.
 _MINIMUM_DIVISOR = 4
@@ -114,10 +114,14 @@ def apply_sums(
                 steps = sums[chunk].astype(np.float32) * (rate * mean_factor / lattice_step)
                 _move_master(state.master[chunk], steps, manifest.index_limit)
 
+    process_shells(apply_shell, manifest)
+
+
+def process_shells(process_shell: Callable[[int], Result], manifest: Manifest) -> list[Result]:
+    """Return each shell's result. Shell 0 takes longest, so the others run beside it."""
     with ThreadPoolExecutor(1) as executor:
-        wide_shells = executor.map(apply_shell, range(1, len(update_counts)))
-        apply_shell(0)
-        list(wide_shells)
+        wide_results = executor.map(process_shell, range(1, manifest.shell_count))
+        return [process_shell(0), *wide_results]
 
 
 def compute_rate(recipe: Recipe, version: int, update_count: int) -> float:

@@ -5,51 +5,54 @@ size.
 """
 
 import math
-from itertools import accumulate, pairwise
+from itertools import accumulate
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.aggregation.curvature import Block, Spectrum
-from sparsefed.aggregation.optimizer import ModelState
+from sparsefed.aggregation.optimizer import ModelState, process_shells
 from sparsefed.budget.plan import Plan
 from sparsefed.budget.recipe import Downlink
 from sparsefed.compression.codec import encode_dense, encode_sparse
 from sparsefed.compression.top_k import select_top_k
 from sparsefed.model.manifest import Manifest
+from sparsefed.process.threads import process_parts
 
 # The factors are noisy estimates, so the metric is only a weak power of them.
 METRIC_POWER = 0.18
 METRIC_DAMPING = 0.35
 PASS_COUNT = 8
+_CHUNK_SIZE = 1 << 17
+
+_Part = tuple[slice, NDArray[np.float32], NDArray[np.float32]]
 
 
 def select_moves(state: ModelState, manifest: Manifest, plan: Plan, version: int) -> list[bytes]:
     """Return each shell's encoded delta, indexed from the shell's start. `state` is unchanged."""
-    payloads, dead_zone = [], plan.recipe.dead_zone
-    for shell, (start, stop) in enumerate(pairwise(manifest.shell_bounds)):
+
+    def select_shell_moves(shell: int) -> bytes:
         if (move_limit := plan.compute_move_limit(shell, version)) == 0:
-            payloads.append(b"")
-            continue
-        lattice = state.lattice[start:stop]
-        gaps = np.subtract(state.master[start:stop], lattice, dtype=np.float32)
+            return b""
+        part, dead_zone = slice(*manifest.shell_bounds[shell : shell + 2]), plan.recipe.dead_zone
+        lattice, limit = state.lattice[part], manifest.index_limit
+        gaps = np.subtract(state.master[part], lattice, dtype=np.float32)
         match plan.recipe.downlink:
             case Downlink.LATTICE if shell == 0 and state.blocks:
-                moves = _select_weighted_moves(
-                    state, gaps, move_limit, dead_zone, manifest.index_limit
+                return encode_dense(
+                    _select_weighted_moves(state, gaps, move_limit, dead_zone, limit)
                 )
-                payloads.append(encode_dense(moves))
             case Downlink.LATTICE:
-                payloads.append(_encode_unit_moves(gaps, move_limit, dead_zone))
+                return _encode_unit_moves(gaps, move_limit, dead_zone)
             case Downlink.TERNARY:
-                payloads.append(_encode_ternary(gaps, lattice, move_limit, manifest, shell))
+                return _encode_ternary(gaps, lattice, move_limit, manifest, shell)
             case Downlink.EXACT:
                 # Above 2**24, float32 can round an index beyond the limit.
-                limit = manifest.index_limit
                 indices = np.clip(lattice + np.rint(gaps).astype(np.int64), -limit, limit)
-                payloads.append(encode_dense((indices - lattice).astype(np.int32)))
-    return payloads
+                return encode_dense((indices - lattice).astype(np.int32))
+
+    return process_shells(select_shell_moves, manifest)
 
 
 def _encode_unit_moves(gaps: NDArray[np.float32], move_limit: int, dead_zone: float) -> bytes:
@@ -77,13 +80,20 @@ def _select_weighted_moves(
     lattice, slopes = state.lattice[metric.order], metric.multiply(gaps[metric.order])
     clamped = np.flatnonzero(np.abs(lattice) == index_limit)
     moves, thresholds = np.zeros(len(gaps), np.int8), dead_zone * metric.diagonal
-    benefits = np.empty_like(slopes)
+    benefits, moved = np.empty_like(slopes), np.empty(0, np.int64)
+
+    def compute_benefits(start: int) -> int:
+        part = slice(start, start + _CHUNK_SIZE)
+        np.maximum(np.abs(slopes[part], out=benefits[part]), thresholds[part], out=benefits[part])
+        benefits[part] -= thresholds[part]
+        return int(np.count_nonzero(benefits[part] > 0))
+
     for remaining_pass_count in range(PASS_COUNT, 0, -1):
-        np.maximum(np.abs(slopes, out=benefits), thresholds, out=benefits)
-        benefits -= thresholds
-        benefits[moves != 0] = 0
-        benefits[clamped] *= slopes[clamped] * lattice[clamped] < 0
-        count = min(move_limit - np.count_nonzero(moves), np.count_nonzero(benefits > 0))
+        count = sum(process_parts(compute_benefits, range(0, len(slopes), _CHUNK_SIZE)))
+        for excluded in (moved, clamped[slopes[clamped] * lattice[clamped] >= 0]):
+            count -= int(np.count_nonzero(benefits[excluded] > 0))
+            benefits[excluded] = 0
+        count = min(move_limit - len(moved), count)
         selected = select_top_k(benefits, math.ceil(count / remaining_pass_count))
         previous_slopes = slopes[selected]
         moves[selected] = np.sign(previous_slopes)
@@ -96,30 +106,39 @@ def _select_weighted_moves(
             dropped = np.sort(selected[np.argsort(-benefits[selected])[kept_count:]])
             metric.add_sparse_product(slopes, dropped, moves[dropped])
             moves[dropped] = 0
-    moves[metric.order] = moves.copy()
-    return moves
+        moved = np.append(moved, selected[moves[selected] != 0])
+    unpermuted_moves = np.zeros_like(moves)
+    unpermuted_moves[metric.order[moved]] = moves[moved]
+    return unpermuted_moves
 
 
 class _Metric:
     """A block-diagonal matrix. Its vectors are permuted by `order`, so each block is a range."""
 
     def __init__(self, blocks: list[Block], size: int) -> None:
-        block_indices = np.concatenate([block.indices.ravel() for block in blocks])
-        self.order = np.append(block_indices, np.delete(np.arange(size), block_indices))
-        bounds = accumulate((block.indices.size for block in blocks), initial=0)
-        self._parts = [
-            (slice(*part), _compute_metric(block.left), _compute_metric(block.right))
-            for part, block in zip(pairwise(bounds), blocks, strict=True)
-        ]
-        self.diagonal = np.ones(size, np.float32)
-        for part, left, right in self._parts:
+        self.order, self.diagonal = np.empty(size, np.intp), np.ones(size, np.float32)
+        bounds = list(accumulate((block.indices.size for block in blocks), initial=0))
+        is_outside_blocks = np.ones(size, np.bool_)
+
+        def create_part(index: int) -> _Part:
+            block, part = blocks[index], slice(*bounds[index : index + 2])
+            left, right = _compute_metric(block.left), _compute_metric(block.right)
+            self.order[part], is_outside_blocks[block.indices] = block.indices.ravel(), False
             self.diagonal[part] = np.outer(left.diagonal(), right.diagonal()).ravel()
+            return part, left, right
+
+        self._parts = process_parts(create_part, range(len(blocks)))
+        self.order[bounds[-1] :] = np.flatnonzero(is_outside_blocks)
 
     def multiply(self, vector: NDArray[np.float32]) -> NDArray[np.float32]:
-        product = vector.copy()
-        for part, left, right in self._parts:
-            product[part] = (left @ vector[part].reshape(len(left), -1) @ right).ravel()
-        return product
+        """Replace `vector` with the product."""
+
+        def multiply_part(item: _Part) -> None:
+            part, left, right = item
+            vector[part] = (left @ vector[part].reshape(len(left), -1) @ right).ravel()
+
+        process_parts(multiply_part, self._parts)
+        return vector
 
     def add_sparse_product(
         self, target: NDArray[np.float32], indices: NDArray[np.int64], values: NDArray[np.int8]
