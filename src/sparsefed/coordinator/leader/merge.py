@@ -125,15 +125,16 @@ class Merge:
         buffer = self._buffers.pop() if self._buffers else np.empty(_GROUP_BYTES, np.uint8)
         if len(buffer) < count_bytes(segments):
             buffer = np.empty(count_bytes(segments), np.uint8)
-        remaining_segments, size = iter(segments.values()), 0
+        remaining_segments, size, lock = iter(segments.values()), 0, asyncio.Lock()
 
         async def read_remaining() -> None:
             nonlocal size
             for segment in remaining_segments:
-                target = buffer[size:]
+                target = buffer.data[size:]
                 size += sum(update.size for update in segment.updates)
                 content = memoryview(await blobs.read(segment.blob))
-                await asyncio.to_thread(_copy_payloads, segment, content, target)
+                async with lock:  # Each digest releases the GIL, for which threads would contend.
+                    await asyncio.to_thread(_copy_payloads, segment, content, target)
 
         largest_size = max(segment.blob.size for segment in segments.values())
         reader_count = min(
@@ -168,7 +169,7 @@ def _compute_digest(sums: Sums) -> bytes:
     return digest.digest()
 
 
-def _copy_payloads(segment: Segment, content: memoryview, target: NDArray[np.uint8]) -> None:
+def _copy_payloads(segment: Segment, content: memoryview, target: memoryview) -> None:
     """Copy each payload, if it is the one that its device sent and the gateway validated."""
     for update in segment.updates:
         payload = content[update.offset : update.offset + update.size]
@@ -177,7 +178,7 @@ def _copy_payloads(segment: Segment, content: memoryview, target: NDArray[np.uin
                 f"blob {segment.blob.key} does not hold the acknowledged update of device "
                 f"{update.device_number} at offset {update.offset}"
             )
-        target[: update.size] = np.frombuffer(payload, np.uint8)
+        target[: update.size] = payload
         target = target[update.size :]
 
 
