@@ -22,7 +22,7 @@ def prefetch_element(typing_context: Any, array: Any, index: Any) -> Any:
     """Start loading `array[index]` into the cache. `index` may lie outside the array."""
 
     def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> None:
-        pointer = _get_pointer(context, builder, array, *values, ir.IntType(8))
+        pointer = _get_pointer(context, builder, array, values, ir.IntType(8))
         function_type = ir.FunctionType(ir.VoidType(), [pointer.type, _INT32, _INT32, _INT32])
         function = builder.module.declare_intrinsic("llvm.prefetch", [pointer.type], function_type)
         is_write, locality, is_data = _INT32(0), _INT32(3), _INT32(1)
@@ -41,17 +41,16 @@ def store_shifted_row(
     """
 
     def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> None:
-        row = builder.load(_get_pointer(context, builder, table, *values[2:4], _ROW), align=4)
+        row = builder.load(_get_pointer(context, builder, table, values[2:4], _ROW), align=4)
         row = builder.add(row, _broadcast_integer(builder, values[4]))
         row = builder.shl(row, _broadcast_integer(builder, values[5]))
-        builder.store(row, _get_pointer(context, builder, target, *values[:2], _ROW), align=4)
+        builder.store(row, _get_pointer(context, builder, target, values[:2], _ROW), align=4)
 
     return numba.void(target, index, table, start, addend, shift), generate_code
 
 
-def _get_pointer(
-    context: Any, builder: Any, array_type: Any, array: Any, index: Any, value_type: Any
-) -> Any:
+def _get_pointer(context: Any, builder: Any, array_type: Any, values: Any, value_type: Any) -> Any:
+    array, index = values
     start = context.make_array(array_type)(context, builder, array).data
     return builder.bitcast(builder.gep(start, [index]), value_type.as_pointer())
 

@@ -46,7 +46,7 @@ _CURSOR_DTYPE = np.dtype([(name, np.int64) for name in ("rank", "zero_count", "l
 
 _BITS = np.unpackbits(np.arange(256, dtype=np.uint8)[:, None], axis=1, bitorder="little")
 # By the value of a byte: its one bits; the zero bits before each of them; its signs as 8 int8.
-_ONE_COUNTS = _BITS.sum(axis=1, dtype=np.uint8)
+_ONE_COUNTS = _BITS.sum(axis=1, dtype=np.int8)
 _ZERO_COUNTS = np.uint32(np.argsort(1 - _BITS, axis=1, stable=True) - np.arange(8)).ravel()
 _SIGNS = (1 - 2 * _BITS.view(np.int8)).view(uint64).ravel()
 
@@ -240,7 +240,7 @@ def _decode_quotients(
     while rank < count and offset < stop_offset:
         byte = uint64(data[uint64(offset)] & mask)
         store_shifted_row(high_parts, rank, _ZERO_COUNTS, 8 * np.int64(byte), zero_count, parameter)
-        one_count = np.int64(_ONE_COUNTS[byte])
+        one_count = int(_ONE_COUNTS[byte])
         rank, zero_count, offset, mask = (
             rank + one_count,
             zero_count + 8 - one_count,
@@ -290,7 +290,7 @@ def _add_wide_planes(
     for plane in range(8, block["parameter"]):
         offset, plane_sum = block["planes_offset"] + plane * plane_length + first_rank // 8, 0
         for rank in range(count):
-            plane_sum += (np.int64(data[uint64(offset + (rank >> 3))]) >> (rank & 7) & 1) << plane
+            plane_sum += (int(data[uint64(offset + (rank >> 3))]) >> (rank & 7) & 1) << plane
             high_parts[uint64(rank)] += plane_sum
         total += plane_sum
     return total
