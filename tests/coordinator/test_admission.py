@@ -14,6 +14,7 @@ from sparsefed.protocol.binary import DecodeError
 from sparsefed.protocol.messages import Action, Reason, Verdict
 from sparsefed.storage.metadata import FailoverError
 from sparsefed.units import SECONDS_PER_DAY
+from tests.support.admission_calls import submit_message
 from tests.support.coordinator_harness import ROUND_SECONDS
 
 
@@ -25,9 +26,10 @@ async def test_concurrent_duplicates_on_several_gateways_are_staged_once(harness
     header, payload = await harness.devices[0].train()
     gateways = [Admission(harness.context) for _ in range(3)] * 3
     sender = harness.get_sender(0)
-    replies = await asyncio.gather(
-        *(item.handle_upload(sender, header, payload) for item in gateways)
+    answers = await asyncio.gather(
+        *(submit_message(item, sender, header, payload) for item in gateways)
     )
+    replies = [answer.reply for answer in answers]
     assert {reply.verdict for reply in replies} == {Verdict.ACKNOWLEDGED}
     assert len({reply.charged_bytes for reply in replies}) == 1
     assert await count_staged(harness) == 1

@@ -8,49 +8,39 @@ from sparsefed.coordinator.gateway import pacing
 from sparsefed.coordinator.gateway.batching import Batcher
 
 
-async def test_each_call_gets_its_own_result_from_a_bounded_batch():
-    sizes = []
-
-    async def negate_items(items):
-        sizes.append(len(items))
-        return [-item for item in items]
-
-    batcher = Batcher(negate_items, 4, lambda *_: 0)
-
-    assert await asyncio.gather(*map(batcher.submit, range(10))) == [-item for item in range(10)]
-    assert sizes == [4, 4, 2]
+def create_batcher(maximum_size, delay_seconds):
+    batches = asyncio.Queue()
+    return Batcher(batches.put, maximum_size, lambda *_: delay_seconds), batches
 
 
-async def test_a_failure_reaches_only_the_calls_of_its_batch():
-    async def invert_items(items):
-        return [1 / item for item in items]
+async def test_batches_are_bounded_and_keep_the_order():
+    batcher, batches = create_batcher(3, 0)
+    for item in range(7):
+        batcher.submit(item)
 
-    batcher = Batcher(invert_items, 2, lambda *_: 0)
-    results = await asyncio.gather(*map(batcher.submit, [0, 1, 2]), return_exceptions=True)
-    assert list(map(type, results)) == [ZeroDivisionError, ZeroDivisionError, float]
+    assert [await batches.get() for _ in range(3)] == [[0, 1, 2], [3, 4, 5], [6]]
 
 
 @pytest.mark.parametrize(("maximum_size", "is_urgent"), [(2, False), (9, True)])
 async def test_full_or_urgent_batch_ends_the_delay(maximum_size, is_urgent):
-    async def count_items(items):
-        return [len(items)] * len(items)
-
-    batcher = Batcher(count_items, maximum_size, lambda *_: 3600)
-    first = batcher.submit(0)
-    await asyncio.sleep(0.01)
-    assert not first.done()
-    assert await asyncio.gather(first, batcher.submit(1, is_urgent)) == [2, 2]
+    batcher, batches = create_batcher(maximum_size, 3600)
+    for _ in range(2):
+        batcher.submit(0)
+        await asyncio.sleep(0.01)
+        assert batches.empty()
+        batcher.submit(1, is_urgent)
+        assert await batches.get() == [0, 1]
 
 
 async def test_stalled_batch_does_not_delay_the_next_one():
-    async def await_items(futures):
-        return [await future for future in futures]
+    async def call_item(items):
+        await items[0]()
 
-    batcher, stalled = Batcher(await_items, 1, lambda *_: 0), asyncio.Future()
-    first = batcher.submit(stalled)
-    assert await batcher.submit(asyncio.sleep(0, "second")) == "second"
-    stalled.set_result("first")
-    assert await first == "first"
+    batcher, gate, results = Batcher(call_item, 1, lambda *_: 0), asyncio.Event(), asyncio.Queue()
+    batcher.submit(gate.wait)
+    batcher.submit(lambda: results.put("second"))
+    assert await results.get() == "second"
+    gate.set()
 
 
 @pytest.fixture

@@ -5,6 +5,7 @@ import contextlib
 import socket
 import ssl
 import struct
+import time
 
 import numpy as np
 import pytest
@@ -232,13 +233,13 @@ async def test_saturated_gateway_queues_connections_without_a_handshake(
     unstarted_server, monkeypatch
 ):
     server, streams = unstarted_server, []
-    create_stream = device_listener.TlsStream
+    create_stream = device_listener.HttpConnection
 
     def record_stream(*arguments):
         streams.append(create_stream(*arguments))
         return streams[-1]
 
-    monkeypatch.setattr(device_listener, "TlsStream", record_stream)
+    monkeypatch.setattr(device_listener, "HttpConnection", record_stream)
     polls = asyncio.Queue()
     server.gateway.count_waiting_requests = lambda: polls.put_nowait(None) or 10_000
     await server.start()
@@ -257,7 +258,7 @@ async def test_saturated_gateway_queues_connections_without_a_handshake(
 async def test_silent_connections_do_not_block_the_queue(unstarted_server, monkeypatch):
     monkeypatch.setattr(device_listener, "_MAXIMUM_BACKLOG_COUNT", 1)
     monkeypatch.setattr(device_listener, "_HANDSHAKE_SECONDS", 0.01)
-    monkeypatch.setattr("sparsefed.network.tls_stream.PROGRESS_TIMEOUT_SECONDS", 3600)
+    monkeypatch.setattr(http_connection, "REQUEST_TIMEOUT_SECONDS", 3600)
     await unstarted_server.start()
 
     with socket.create_connection(unstarted_server.address):
@@ -331,3 +332,89 @@ async def test_stop_closes_idle_connections_and_finishes_requests(server, monkey
     await finish_upload(reader, writer)
     assert await reader.read() == b""
     await stop
+
+
+def send_in_packets(server, data):
+    """Return the first bytes of the response to `data` and the end of the stream."""
+    incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+    tls = server.tls_context.wrap_bio(incoming, outgoing)
+
+    def call_until_complete(operation):
+        while True:
+            with contextlib.suppress(ssl.SSLWantReadError):
+                return operation()
+            if outgoing.pending:
+                client.sendall(outgoing.read())
+            incoming.write(client.recv(65_536))
+
+    with socket.create_connection(server.address) as client:
+        client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+        call_until_complete(tls.do_handshake)
+        tls.write(data[:200])
+        tls.write(data[200:])
+        while packet := outgoing.read(1448):
+            client.sendall(packet)
+            time.sleep(0.002)
+        client.shutdown(socket.SHUT_WR)
+        while (response := call_until_complete(tls.read)) == framing.INTERIM_RESPONSE:
+            pass
+        return response
+
+
+@pytest.mark.parametrize(("missing_bytes", "expected_status"), [(0, b"200"), (5_000, b"400")])
+async def test_slow_upload_causes_few_wakeups_and_its_early_end_is_noticed(
+    server, harness, monkeypatch, missing_bytes, expected_status
+):
+    payload = bytes(range(251)) * 600
+    header = UpdateHeader(1, 0, 1, len(payload), compute_digest(payload))
+    body = framing.encode_request(0, harness.secrets[0], header) + payload
+    request = b"POST / HTTP/1.1\r\nContent-Length: %d\r\n\r\n" % len(body) + body
+    server.gateway._admission.upload_limit = len(payload)
+    handle_events, wakeups = http_connection.HttpConnection.handle_events, []
+    monkeypatch.setattr(
+        http_connection.HttpConnection,
+        "handle_events",
+        lambda self: wakeups.append(None) or handle_events(self),
+    )
+
+    data = request[: len(request) - missing_bytes]
+    response = await asyncio.to_thread(send_in_packets, server, data)
+
+    assert response.split()[1] == expected_status
+    assert len(wakeups) < len(payload) / 1448 / 3
+
+
+async def test_training_device_keeps_its_connection_at_the_limit(unstarted_server, monkeypatch):
+    monkeypatch.setattr(device_listener, "MAXIMUM_CONNECTION_COUNT", 2)
+    server = unstarted_server
+    await server.start()
+    reader, writer = await server.connect(server.request)
+    assert await read_action(reader) is Action.TRAIN
+    idle_reader, _ = await server.connect()
+
+    await server.connect()
+
+    assert await idle_reader.read() == b""
+    writer.write(server.upload_start)
+    await finish_upload(reader, writer)
+
+
+async def test_overloaded_gateway_sheds_the_oldest_queued_connection_and_serves_uploads(
+    unstarted_server, monkeypatch
+):
+    monkeypatch.setattr(device_listener, "MAXIMUM_CONNECTION_COUNT", 2)
+    monkeypatch.setattr(device_listener, "_OVERLOAD_WAIT_SECONDS", -1)
+    server = unstarted_server
+    await server.start()
+    reader, writer = await server.connect(server.request)
+    assert await read_action(reader) is Action.TRAIN
+    server.gateway.count_waiting_requests = lambda: handler.MAXIMUM_REQUEST_COUNT - 1
+    oldest_reader, oldest_writer = await asyncio.open_connection(*server.address)
+    server.writers.append(oldest_writer)
+    newest = asyncio.create_task(server.connect(server.request))
+
+    assert await oldest_reader.read() == b""
+    writer.write(server.upload_start)
+    await finish_upload(reader, writer)
+    del server.gateway.count_waiting_requests
+    assert (await read_response((await newest)[0]))[0] == 200

@@ -114,13 +114,13 @@ def test_two_silent_nodes_of_five_cost_two_short_timeouts(device, nodes):
 
 
 def isolate_gateway(monkeypatch, is_isolated=lambda: True):
-    handle_request = Gateway.handle_request
+    handle_input = Gateway.handle_input
 
-    async def handle_in_isolation(gateway, *arguments):
+    def handle_in_isolation(gateway, *arguments):
         gateway.set_isolated(is_isolated())
-        return await handle_request(gateway, *arguments)
+        handle_input(gateway, *arguments)
 
-    monkeypatch.setattr(Gateway, "handle_request", handle_in_isolation)
+    monkeypatch.setattr(Gateway, "handle_input", handle_in_isolation)
 
 
 @pytest.mark.parametrize("is_trained", [False, True], ids=["check_in", "upload"])
@@ -240,13 +240,13 @@ def test_devices_spread_over_the_ip_addresses_of_a_name(start_fleet, monkeypatch
 
 
 def test_device_waits_for_a_busy_gateway_and_uploads_once(device, monkeypatch):
-    handle_upload = Admission.handle_upload
+    commit_batch = Admission._commit_batch
 
-    async def handle_upload_slowly(*arguments):
-        await asyncio.sleep(2)
-        return await handle_upload(*arguments)
+    async def commit_upload_slowly(self, commits):
+        await asyncio.sleep(2 if commits[0].request.payload else 0)
+        await commit_batch(self, commits)
 
-    monkeypatch.setattr(Admission, "handle_upload", handle_upload_slowly)
+    monkeypatch.setattr(Admission, "_commit_batch", commit_upload_slowly)
     run_devices([device], START_TIME + 0.9 * SECONDS_PER_HOUR)
     assert list_failures(device) == []
     assert sum(isinstance(item, UpdateHeader) for item, _ in device.observer.exchanges) == 1

@@ -1,20 +1,16 @@
 """Nodes authenticate each other on the blob transport."""
 
 import asyncio
-import socket
-import ssl
-import time
-from contextlib import closing, suppress
+from contextlib import closing
 
 import msgspec
 import pytest
-import uvloop
 from OpenSSL import SSL
 
 from sparsefed.cluster.config.certificates import issue_node_certificates
 from sparsefed.cluster.config.tls import create_blob_context
 from sparsefed.errors import InputError
-from sparsefed.network.tls_stream import TlsStream, check_openssl_version, create_tls_context
+from sparsefed.network.tls_stream import check_openssl_version, create_tls_context
 from sparsefed.storage.blob_transport import BlobClient, Frame, FrameType, serve_requests
 from sparsefed.storage.blobs import BlobUnavailableError
 from tests.support.etcd import create_local_cluster
@@ -85,55 +81,3 @@ async def test_silent_connection_to_the_blob_port_is_closed(config, monkeypatch)
         reader, writer = await asyncio.open_connection(*address)
         with closing(writer):
             assert await reader.read() == b""
-
-
-def send_in_packets(client_socket, config, messages):
-    context = ssl.create_default_context(cafile=config.get_authority_path("device"))
-    context.check_hostname = False
-    incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
-    tls = context.wrap_bio(incoming, outgoing)
-    client_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
-    while True:
-        with suppress(ssl.SSLWantReadError):
-            tls.do_handshake()
-            break
-        client_socket.sendall(outgoing.read())
-        incoming.write(client_socket.recv(65_536))
-    for message in messages:
-        tls.write(message)
-    while packet := outgoing.read(1448):
-        client_socket.sendall(packet)
-        time.sleep(0.002)
-    client_socket.shutdown(socket.SHUT_WR)
-
-
-async def count_upload_wakeups(config, body):
-    class CountingStream(TlsStream):
-        wakeup_count = 0
-
-        def _handle_readable(self):
-            self.wakeup_count += 1
-            super()._handle_readable()
-
-    received = b""
-    context = create_tls_context(config.get_identity_path("node0", "device"))
-    with (
-        socket.create_server(("127.0.0.1", 0)) as server,
-        socket.create_connection(server.getsockname()) as client,
-        closing(CountingStream(context, server.accept()[0])) as stream,
-    ):
-        sender = asyncio.create_task(
-            asyncio.to_thread(send_in_packets, client, config, [b"head", body])
-        )
-        assert await stream.receive_from_slow_link(60, 0) == b"head"
-        while received != body:
-            received += await stream.receive_from_slow_link(60, len(body) + 5000 - len(received))
-        with pytest.raises(ConnectionError):
-            await stream.receive_from_slow_link(60, 5000)
-        await sender
-    return stream.wakeup_count
-
-
-def test_slow_upload_causes_few_wakeups_and_its_early_end_is_noticed(config):
-    body = bytes(range(251)) * 600
-    assert uvloop.run(count_upload_wakeups(config, body)) < len(body) / 1448 / 3

@@ -37,6 +37,7 @@ from sparsefed.protocol.tiers import get_shell_count
 from sparsefed.storage.blob_directory import LocalBlobStore
 from sparsefed.storage.sqlite_store import SqliteStore
 from sparsefed.units import SECONDS_PER_DAY
+from tests.support.admission_calls import submit_message
 
 START_TIME = 20_000 * SECONDS_PER_DAY
 ROUND_SECONDS = 600
@@ -142,7 +143,7 @@ class ScriptedDevice:
         """Send a check-in, and return the response without acting on it."""
         message = CheckIn(self.sequence, None, self.transfer_number, 0, 0, 0, tuple(self.progress))
         message = dataclasses.replace(message, **changes)
-        return await self.harness.admission.handle_check_in(self.sender, message)
+        return await submit_message(self.harness.admission, self.sender, message)
 
     async def check_in(self, **changes):
         reply, chunks = await self.request(**changes)
@@ -185,7 +186,7 @@ class ScriptedDevice:
         return self.create_update(reply)
 
     async def upload(self, header, payload):
-        return await self.harness.admission.handle_upload(self.sender, header, payload)
+        return (await submit_message(self.harness.admission, self.sender, header, payload)).reply
 
     async def contribute(self):
         update = await self.train()

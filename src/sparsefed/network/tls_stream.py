@@ -1,4 +1,4 @@
-"""TLS directly on a non-blocking socket, for the bulk traffic: downloads, uploads and blobs.
+"""TLS directly on a non-blocking socket, for the bulk traffic of blobs.
 
 pyOpenSSL brings its own OpenSSL, whose AES-GCM is four times as fast as that of Debian 12's `ssl`
 module. Without a transport in between, a connection has no buffer beyond one TLS record.
@@ -8,7 +8,6 @@ See journal/gateway-server.md.
 import asyncio
 import ipaddress
 import socket
-import struct
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -23,13 +22,9 @@ from sparsefed.errors import InputError
 # A slow transfer may take any time, but a stalled one is dropped.
 PROGRESS_TIMEOUT_SECONDS = 60.0
 HANDSHAKE_TIMEOUT_SECONDS = 30.0
+RECORD_BYTES = 16_384
 
 _MINIMUM_OPENSSL_VERSION = 0x4010_0000
-_RECORD_BYTES = 16_384
-_RECORD_HEADER_BYTES = 5
-_MAXIMUM_ENCRYPTED_RECORD_BYTES = _RECORD_HEADER_BYTES + _RECORD_BYTES + 256
-# The caller learns of a slow sender's progress after this time.
-_LOW_WATERMARK_SECONDS = 2.0
 # OpenSSL's SSL_MODE_ENABLE_PARTIAL_WRITE, with which a call returns after each record.
 _MODE_PARTIAL_WRITE = 1
 
@@ -81,7 +76,7 @@ class TlsStream:
         self._tls = SSL.Connection(context, connected_socket)
         self._tls.set_accept_state()
         self._loop = asyncio.get_running_loop()
-        self._is_watching_reads = self._is_between_records = False
+        self._is_watching_reads = False
         self._readable: asyncio.Future[None] | None = None
 
     @classmethod
@@ -97,16 +92,6 @@ class TlsStream:
             raise
         return stream
 
-    def get_server_name(self) -> bytes | None:
-        """Return the name that the client has sent in the handshake."""
-        return self._tls.get_servername()
-
-    def get_peer_finished(self) -> bytes:
-        """Return the peer's Finished message, which is unique to the connection."""
-        message = self._tls.get_peer_finished()
-        assert message is not None  # The handshake is complete.
-        return message
-
     async def perform_handshake(self) -> None:
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
             await self._retry(SSL.Connection.do_handshake, self._tls)
@@ -114,27 +99,13 @@ class TlsStream:
     async def receive(self, timeout_seconds: float | None = None) -> bytes:
         """Return the content of the next record, all of which must arrive in the timeout."""
         deadline = None if timeout_seconds is None else self._loop.time() + timeout_seconds
-        return await self._retry(self._tls.recv, _RECORD_BYTES, deadline)
-
-    async def receive_from_slow_link(self, timeout_seconds: float, expected_bytes: int) -> bytes:
-        """Like `receive`, without a wakeup for each packet of a record or of `expected_bytes`."""
-        deadline = self._loop.time() + timeout_seconds
-        if self._is_between_records:
-            self._is_between_records = False
-            while (queued := self._peek_bytes()) is None:
-                await self._wait_until_readable(deadline - self._loop.time())
-            record_bytes = _RECORD_HEADER_BYTES + int.from_bytes(queued[3:_RECORD_HEADER_BYTES])
-            if _RECORD_HEADER_BYTES <= len(queued) < record_bytes:
-                await self._wait_for_bytes(max(record_bytes, expected_bytes))
-        data = await self._retry(self._tls.recv, _RECORD_BYTES, deadline)
-        self._is_between_records = True
-        return data
+        return await self._retry(self._tls.recv, RECORD_BYTES, deadline)
 
     async def send(self, chunks: Sequence[bytes | memoryview]) -> None:
         """Send `chunks` in as few records and packets as is cheap."""
-        if sum(map(len, chunks)) <= 8 * _RECORD_BYTES:
+        if sum(map(len, chunks)) <= 8 * RECORD_BYTES:
             chunks = [b"".join(chunks)]
-        if len(chunks) == 1 and len(chunks[0]) <= _RECORD_BYTES:
+        if len(chunks) == 1 and len(chunks[0]) <= RECORD_BYTES:
             await self._retry(self._tls.send, chunks[0])
             return
         # Otherwise each record would end in a partly filled packet.
@@ -142,23 +113,6 @@ class TlsStream:
         for chunk in filter(None, chunks):
             await self._retry(self._tls.send, chunk)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, False)
-
-    def send_immediately(self, data: bytes) -> None:
-        """Send a few bytes while no `send` is in progress. A failure ends the connection."""
-        try:
-            self._tls.send(data)
-        except SSL.Error:  # Also for a full buffer, because OpenSSL would require a repeated call.
-            with suppress(OSError):
-                self._socket.shutdown(socket.SHUT_RDWR)
-
-    def set_user_timeout(self, seconds: float) -> None:
-        """Make the kernel drop the connection after `seconds` of unanswered retransmissions."""
-        milliseconds = round(1_000 * min(seconds, PROGRESS_TIMEOUT_SECONDS))
-        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, milliseconds)
-
-    def enable_reset(self) -> None:
-        """Make `close` discard what the kernel has not yet delivered, and reset the connection."""
-        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
 
     def close(self) -> None:
         self._stop_watching_reads()
@@ -183,22 +137,6 @@ class TlsStream:
             if seconds <= 0:
                 raise TimeoutError("the connection is too slow")
             await wait(seconds)
-
-    def _peek_bytes(self) -> bytes | None:
-        try:
-            return self._socket.recv(_MAXIMUM_ENCRYPTED_RECORD_BYTES, socket.MSG_PEEK)
-        except BlockingIOError:
-            return None
-        except OSError as error:
-            raise ConnectionError(f"the TLS connection ended: {error!r}") from None
-
-    async def _wait_for_bytes(self, byte_count: int) -> None:
-        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
-        try:
-            with suppress(TimeoutError):
-                await self._wait_until_readable(_LOW_WATERMARK_SECONDS)
-        finally:
-            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
 
     async def _wait_until_readable(self, timeout_seconds: float) -> None:
         # The registration outlasts the wait, because changing it takes several system calls.

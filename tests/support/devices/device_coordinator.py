@@ -23,8 +23,8 @@ from sparsefed.model.digest import compute_model_digest
 from sparsefed.network.listening import create_server_socket
 from sparsefed.network.tls_stream import create_tls_context
 from sparsefed.protocol.credentials import Credential
-from sparsefed.protocol.messages import CheckIn
 from sparsefed.storage.metadata import get_key_range
+from tests.support.admission_calls import submit_message
 from tests.support.coordinator_harness import START_TIME, CoordinatorHarness
 
 
@@ -76,10 +76,8 @@ class ThreadedCoordinator:
     def handle_message(self, device_number, message, payload=b""):
         """Return the reply of the admission core and the bytes of each of its parts."""
         admission, sender = self._harness.admission, self._harness.get_sender(device_number)
-        if isinstance(message, CheckIn):
-            reply, parts = self._run(admission.handle_check_in(sender, message))
-            return reply, [bytes(part) for part in parts]
-        return self._run(admission.handle_upload(sender, message, payload)), []
+        reply, parts = self._run(submit_message(admission, sender, message, payload))
+        return reply, [bytes(part) for part in parts]
 
     def read_lattice(self, version):
         if version == 0:

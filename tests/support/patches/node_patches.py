@@ -9,6 +9,7 @@ from pathlib import Path
 
 import psutil
 from aiohttp.web_protocol import RequestHandler
+from OpenSSL import SSL
 
 from sparsefed.cluster.etcd import (
     compaction,
@@ -26,28 +27,21 @@ from sparsefed.coordinator.gateway import selection
 from sparsefed.coordinator.gateway.admission import Admission
 from sparsefed.network import http_server, tls_stream
 from sparsefed.operations.changes import routes
-from sparsefed.protocol.messages import Reason
+from sparsefed.protocol.messages import CheckIn, Reason
 from sparsefed.storage.metadata import MetadataUnavailableError
 
 
 def capture_requests(directory):
     """Save all that the listeners receive, after TLS, in one file for each process."""
-    receive_data, stream_type = RequestHandler.data_received, tls_stream.TlsStream
+    receive_data, receive_record = RequestHandler.data_received, SSL.Connection.recv
 
     def save_data(data):
         with Path(directory, str(os.getpid())).open("ab") as file:
             file.write(data)
         return data
 
-    def wrap_receive(receive_record):
-        async def receive_and_save(self, *arguments):
-            return save_data(await receive_record(self, *arguments))
-
-        return receive_and_save
-
     RequestHandler.data_received = lambda self, data: receive_data(self, save_data(data))
-    stream_type.receive = wrap_receive(stream_type.receive)
-    stream_type.receive_from_slow_link = wrap_receive(stream_type.receive_from_slow_link)
+    SSL.Connection.recv = lambda self, size: save_data(receive_record(self, size))
 
 
 def capture_requests_with_fixed_secrets(directory):
@@ -72,7 +66,7 @@ def delay_repeated_check_ins():
 
     A leader or a device that is late then cannot cause a second such reply.
     """
-    read_after_publish = Admission._read_after_publish
+    decide_request = Admission._decide_request
 
     def needs_delay(context, contact):
         if not contact or contact.reason not in (Reason.ROUND_CLOSING, Reason.ALREADY_CONTRIBUTED):
@@ -81,14 +75,14 @@ def delay_repeated_check_ins():
         is_late = remaining_seconds <= context.view.control.plan.round_seconds / 2
         return is_late or context.is_version_closing
 
-    async def read_in_open_round(self, sender, clock, is_retry):
-        read = await read_after_publish(self, sender, clock, is_retry)
-        while needs_delay(read.context, read.record.progress.contact):
-            await asyncio.sleep(0.05)
-            read = await read_after_publish(self, sender, clock, is_retry=True)
-        return read
+    async def decide_in_open_round(self, request, read, differences):
+        is_check_in = isinstance(request.message, CheckIn)
+        if is_check_in and needs_delay(read.context, read.record.progress.contact):
+            asyncio.get_running_loop().call_later(0.05, self._reads.submit, request, True)
+        else:
+            await decide_request(self, request, read, differences)
 
-    Admission._read_after_publish = read_in_open_round
+    Admission._decide_request = decide_in_open_round
 
 
 def set_snapshot_interval(entry_count):

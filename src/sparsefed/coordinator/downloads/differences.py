@@ -74,6 +74,12 @@ class DifferenceStore:
         """Return a difference for which `is_difference_available` holds."""
         return await self._differences.get(key)
 
+    def get_cached_difference(self, key: DifferenceKey) -> Difference | None:
+        return self._differences.get_cached(key)
+
+    def get_cached_record(self, version: int) -> VersionRecord | None:
+        return self._records.get(version)
+
     async def read_checksum(self, shell: int, version: int) -> int:
         """Return a shell's checksum at a published version, or 0 at version 0."""
         if version == 0:
@@ -162,6 +168,35 @@ class DifferenceStore:
 
     def _create_shell(self, shell: int) -> Lattice:
         return np.zeros(self._shell_sizes[shell], self._context.manifest.index_dtype)
+
+
+class CacheMissError(Exception):
+    """Only `DifferenceStore` has the result."""
+
+
+class CachedDifferences:
+    """Reads that never wait, for the requests of one batch. They raise CacheMissError instead."""
+
+    def __init__(self, store: DifferenceStore) -> None:
+        self._store = store
+        self._differences: dict[DifferenceKey, Difference] = {}
+
+    async def read_difference(self, key: DifferenceKey) -> Difference:
+        if (difference := self._differences.get(key)) is None:
+            if (difference := self._store.get_cached_difference(key)) is None:
+                raise CacheMissError
+            self._differences[key] = difference
+        return difference
+
+    async def read_checksum(self, shell: int, version: int) -> int:
+        if version == 0:
+            return 0
+        if (record := self._store.get_cached_record(version)) is None:
+            raise CacheMissError
+        return record.checksums[shell]
+
+
+DifferenceSource = DifferenceStore | CachedDifferences
 
 
 def is_difference_available(head: Head, from_version: int, to_version: int) -> bool:

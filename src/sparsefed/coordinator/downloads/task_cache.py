@@ -28,6 +28,9 @@ class TaskCache(Generic[KeyT, ValueT]):
             return self._values[key]
         return await asyncio.shield(self._start_load(key))
 
+    def get_cached(self, key: KeyT) -> ValueT | None:
+        return self._values.get(key)
+
     async def get_all(self, keys: Sequence[KeyT]) -> list[ValueT]:
         """Return the values of `keys`, loading the missing ones concurrently."""
         found = {key: self._values[key] for key in keys if key in self._values}

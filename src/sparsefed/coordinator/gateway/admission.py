@@ -1,17 +1,29 @@
-"""Handles authenticated requests: read, decide, commit, and decide again after a conflict."""
+"""Decides authenticated requests in batches: read, decide, commit, and repeat after a conflict.
 
+One task reads the records of a batch and decides its requests in a row, from cached differences.
+A request that would have to wait, as for a difference that is not cached, continues in a task of
+its own. The decisions that change a record then share a commit. A reply leaves only after its
+record has been committed, or if the decision changes nothing.
+"""
+
+import asyncio
 import time
-from collections import Counter
-from collections.abc import Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Coroutine, Sequence
+from dataclasses import dataclass
+from typing import Any, NamedTuple
 
 import structlog
 
-from sparsefed.coordinator.clock.request_time import DEFAULT_REQUEST_CLOCK, RequestClock
+from sparsefed.coordinator.clock.request_time import RequestClock
 from sparsefed.coordinator.devices.commits import RecordWrite, UpdateWrite, Write, commit_writes
 from sparsefed.coordinator.devices.records import DeviceRecord
 from sparsefed.coordinator.devices.store import StoredDevice
-from sparsefed.coordinator.downloads.differences import DifferenceKey, DifferenceStore
+from sparsefed.coordinator.downloads.differences import (
+    CachedDifferences,
+    CacheMissError,
+    DifferenceKey,
+    DifferenceSource,
+)
 from sparsefed.coordinator.gateway import ledger
 from sparsefed.coordinator.gateway.batching import Batcher
 from sparsefed.coordinator.gateway.check_in import (
@@ -36,8 +48,8 @@ from sparsefed.protocol.framing import AuthenticationError
 from sparsefed.protocol.messages import CheckIn, Reply, UpdateHeader, compute_digest
 from sparsefed.storage.metadata import FailoverError
 
-_READ_BATCH_SIZE = 128
-_WRITE_BATCH_SIZE = 256
+_READ_BATCH_SIZE = 256
+_WRITE_BATCH_SIZE = 512
 # A commit waits this long for the check-ins of its batch whose differences are being computed.
 _MAXIMUM_COMMIT_DELAY_SECONDS = 0.1
 _COMMIT_POLL_SECONDS = 0.005
@@ -63,6 +75,26 @@ class Sender(NamedTuple):
     secret_generation: int = 0
 
 
+class Answer(NamedTuple):
+    reply: Reply
+    parts: list[memoryview]
+    """The bytes of `reply.parts`, which the ledger has been charged for."""
+
+
+@dataclass(slots=True)
+class Submission:
+    sender: Sender
+    message: CheckIn | UpdateHeader
+    payload: bytes
+    clock: RequestClock
+    respond: Callable[[Answer | Exception], None] | None
+    """None once the request has been answered or cancelled."""
+    attempt_count: int = 0
+    has_awaited_publication: bool = False
+    unconfirmed: tuple["_Commit", ...] = ()
+    """The attempts of a check-in that may have committed during a failover."""
+
+
 class _Read(NamedTuple):
     context: RequestContext
     record: DeviceRecord
@@ -70,6 +102,14 @@ class _Read(NamedTuple):
     cache: EpochCache
     has_new_secret: bool
     """If so, `record` must be committed even if the decision changes nothing."""
+
+
+class _Commit(NamedTuple):
+    request: Submission
+    read: _Read
+    decision: Decision
+    answer: Answer
+    write: Write
 
 
 class Admission:
@@ -86,74 +126,178 @@ class Admission:
         self._secrets = secrets
         self._exchange_recorder = exchange_recorder or ContestedExchangeRecorder()
         self._epoch_cache: EpochCache | None = None
-        self._upload_limit = 0
+        self.upload_limit = 0
+        """The largest upload of the plan that was last read."""
+        self.waiting_count = 0
+        """Of the requests that are neither answered nor cancelled."""
         self._deciding_count = self._failover_count = 0
         self._commit_seconds = self._maximum_slow_delay_seconds = 0.0
         self._has_simulated_clock = False
         self._publication = PublicationWait(context)
         self.pacer = Pacer()
-        self._reads = Batcher(self._read_records, _READ_BATCH_SIZE, self.pacer.choose_delay)
-        self._writes: Batcher[Write, bool] = Batcher(
-            self._commit_writes, _WRITE_BATCH_SIZE, self._get_commit_delay
-        )
+        self._reads = Batcher(self._decide_batch, _READ_BATCH_SIZE, self.pacer.choose_delay)
+        self._writes = Batcher(self._commit_batch, _WRITE_BATCH_SIZE, self._get_commit_delay)
+        self._tasks: set[asyncio.Task[None]] = set()
 
-    async def handle_check_in(
-        self, sender: Sender, check_in: CheckIn, clock: RequestClock = DEFAULT_REQUEST_CLOCK
-    ) -> tuple[Reply, list[memoryview]]:
-        """Return the reply and the bytes of its parts, which the ledger has been charged for."""
-        if not check_in.shells:
-            raise DecodeError("the check-in names no shell")
-        self._check_model(check_in)
-        return await self.pacer.track_call(self._admit_check_in(sender, check_in, clock))
-
-    async def handle_upload(
+    def submit_request(
         self,
         sender: Sender,
-        header: UpdateHeader,
+        message: CheckIn | UpdateHeader,
         payload: bytes,
-        clock: RequestClock = DEFAULT_REQUEST_CLOCK,
-    ) -> Reply:
-        """Return the verdict. An acknowledged payload is durable on a write quorum."""
-        if len(payload) != header.size or compute_digest(payload) != header.digest:
+        clock: RequestClock,
+        respond: Callable[[Answer | Exception], None],
+    ) -> Submission:
+        """Raise DecodeError, or later call `respond` once, which must not raise.
+
+        An acknowledged `payload` is durable on a write quorum.
+        """
+        if isinstance(message, CheckIn):
+            if not message.shells:
+                raise DecodeError("the check-in names no shell")
+            # A device that asks for a verdict has already waited for a failed attempt.
+            is_urgent = message.pending is not None
+        elif len(payload) != message.size or compute_digest(payload) != message.digest:
             raise DecodeError("the payload does not have the declared size and digest")
-        self._check_model(header)
-        return await self.pacer.track_call(self._admit_upload(sender, header, payload, clock))
+        else:
+            is_urgent = False
+        if message.model_id != self._context.model_id:
+            raise DecodeError(f"the cluster has no model with the ID {message.model_id}")
+        # A simulation runs its devices on a few threads, each of which waits for this response.
+        if clock.has_simulated_time and self._has_simulated_clock:
+            self.pacer.stop_delaying()
+            is_urgent = True
+        else:
+            self.pacer.record_arrival(is_overlapping=self.waiting_count > 0)
+        self.waiting_count += 1
+        request = Submission(sender, message, payload, clock, respond)
+        self._reads.submit(request, is_urgent)
+        return request
+
+    def cancel_request(self, request: Submission) -> None:
+        """Do not answer `request`. If it has been decided, it may still commit."""
+        if request.respond is not None:
+            request.respond, request.payload, request.unconfirmed = None, b"", ()
+            self.waiting_count -= 1
 
     async def is_upload_size_allowed(self, size: int) -> bool:
         """Return whether any device may upload `size` bytes under the current plan."""
-        if size > self._upload_limit:
+        if size > self.upload_limit:
             self._update_upload_limit(await read_view(self._context))
-        return size <= self._upload_limit
+        return size <= self.upload_limit
 
-    def _check_model(self, message: CheckIn | UpdateHeader) -> None:
-        if message.model_id != self._context.model_id:
-            raise DecodeError(f"the cluster has no model with the ID {message.model_id}")
+    def _finish_request(self, request: Submission, result: Answer | Exception) -> None:
+        if (respond := request.respond) is not None:
+            self.cancel_request(request)
+            respond(result)
 
-    async def _admit_check_in(
-        self, sender: Sender, check_in: CheckIn, clock: RequestClock
-    ) -> tuple[Reply, list[memoryview]]:
-        unconfirmed: list[tuple[Decision, EpochCache]] = []
-        for attempt_index in range(_MAXIMUM_ATTEMPT_COUNT):
-            # A device that asks for a verdict has already waited for a failed attempt.
-            is_retry = attempt_index > 0 or check_in.pending is not None
-            read = await self._read_after_publish(sender, clock, is_retry)
-            for earlier, cache in unconfirmed:
-                # That attempt has committed. A second decision would count it as a replay.
-                if earlier.record == read.record and cache is read.cache:
-                    return earlier.reply, await _read_parts(cache.differences, earlier.reply)
-            decision = await self._decide_check_in(read, check_in)
+    def _retry_request(self, request: Submission) -> None:
+        request.attempt_count += 1
+        request.has_awaited_publication = False
+        if request.attempt_count < _MAXIMUM_ATTEMPT_COUNT:
+            self._reads.submit(request, is_urgent=True)
+        else:
+            message = f"the record of device {request.sender.device_number} keeps changing"
+            self._finish_request(request, RetryLaterError(message))
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        self._tasks.add(task := asyncio.create_task(coroutine))
+        task.add_done_callback(self._tasks.remove)
+
+    async def _decide_batch(self, requests: list[Submission]) -> None:
+        numbers = [request.sender.device_number for request in requests]
+        try:
+            view, cache, devices = await self._read_records(numbers)
+        except Exception as error:
+            for request in requests:
+                self._finish_request(request, error)
+            return
+        reader, differences = (
+            _BatchReader(self._context, view, cache),
+            CachedDifferences(cache.differences),
+        )
+        postponed = []
+        for request, device in zip(requests, devices, strict=True):
+            try:
+                read = reader.create_read(request, device)
+                is_check_in = isinstance(request.message, CheckIn)
+                if view.head.sealed and is_check_in and not request.has_awaited_publication:
+                    postponed.append((request, read))
+                elif read.has_new_secret:
+                    self._start_slow_decision(request, read)
+                else:
+                    await self._decide_request(request, read, differences)
+            except CacheMissError:
+                self._start_slow_decision(request, read)
+            except Exception as error:
+                self._finish_request(request, error)
+        if postponed:
+            self._start_task(self._decide_after_publication(view, postponed))
+
+    async def _decide_after_publication(
+        self, view: ClusterView, requests: list[tuple[Submission, _Read]]
+    ) -> None:
+        has_new_head = await self._publication.wait_for_new_head(view)
+        for request, read in requests:
+            if has_new_head:
+                request.has_awaited_publication = True
+                self._reads.submit(request, is_urgent=True)
+            else:
+                self._start_slow_decision(request, read)
+
+    def _start_slow_decision(self, request: Submission, read: _Read) -> None:
+        self._deciding_count += 1
+        self._start_task(self._decide_slowly(request, read))
+
+    async def _decide_slowly(self, request: Submission, read: _Read) -> None:
+        try:
+            await self._decide_request(request, read, read.cache.differences)
+        except Exception as error:
+            self._finish_request(request, error)
+        finally:
+            self._deciding_count -= 1
+
+    async def _decide_request(
+        self, request: Submission, read: _Read, differences: DifferenceSource
+    ) -> None:
+        """Answer `request`, or queue its commit. CacheMissError comes before any effect."""
+        if request.respond is None:
+            return
+        for earlier in request.unconfirmed:
+            # That attempt has committed. A second decision would count it as a replay.
+            if earlier.decision.record == read.record and earlier.read.cache is read.cache:
+                self._finish_request(request, earlier.answer)
+                return
+        message, payload, context, record = (
+            request.message,
+            request.payload,
+            read.context,
+            read.record,
+        )
+        identity = await read.cache.find_mismatch(context.view.head, message, differences)
+        if identity is not None:
+            decision = refuse_identity(context, record, message, identity)
+        elif isinstance(message, CheckIn):
+            decision = await decide_check_in(context, record, message, differences.read_difference)
+        else:
+            decision = decide_upload(context, record, message, payload, read.cache.screen)
+        if isinstance(message, CheckIn):
             decision = register_renewal_key(
-                decision, read.record, check_in.renewal_key_digest, read.context.time
+                decision, record, message.renewal_key_digest, context.time
             )
             if read.has_new_secret:
-                decision = await self._record_contested_secret(sender, read, decision)
-            failover_count = self._failover_count
-            if await self._commit_record(sender.device_number, read, decision):
-                return decision.reply, await _read_parts(read.cache.differences, decision.reply)
-            # Without a failover, an equal record is that of a concurrent copy of the request.
-            if decision.record != read.record and self._failover_count > failover_count:
-                unconfirmed.append((decision, read.cache))
-        raise RetryLaterError(f"the record of device {sender.device_number} keeps changing")
+                decision = await self._record_contested_secret(request.sender, read, decision)
+        elif identity is not None:
+            read = read._replace(has_new_secret=False)
+        answer = Answer(decision.reply, await _read_parts(differences, decision.reply))
+        if decision.record is None and not read.has_new_secret:
+            self._finish_request(request, answer)
+            return
+        write: Write
+        write = _create_write(request.sender.device_number, read, decision.record or record)
+        if decision.stages_update and isinstance(message, UpdateHeader):
+            head_revision = context.view.revisions.head
+            write = UpdateWrite(write, head_revision, message, payload, _get_scheduled_slot(read))
+        self._writes.submit(_Commit(request, read, decision, answer, write))
 
     async def _record_contested_secret(
         self, sender: Sender, read: _Read, decision: Decision
@@ -170,54 +314,33 @@ class Admission:
             await transaction.commit(self._context.metadata)
         return decision._replace(record=record.replace_enrollment(has_replaced_key=False))
 
-    async def _decide_check_in(self, read: _Read, check_in: CheckIn) -> Decision:
-        self._deciding_count += 1
+    async def _commit_batch(self, commits: list[_Commit]) -> None:
+        failover_count = self._failover_count
+        results: Sequence[bool | Exception]
         try:
-            if identity := await read.cache.find_mismatch(read.context.view.head, check_in):
-                return refuse_identity(read.context, read.record, check_in, identity)
-            return await decide_check_in(
-                read.context, read.record, check_in, read.cache.differences.read_difference
-            )
-        finally:
-            self._deciding_count -= 1
-
-    async def _admit_upload(
-        self, sender: Sender, header: UpdateHeader, payload: bytes, clock: RequestClock
-    ) -> Reply:
-        device_number = sender.device_number
-        for attempt_index in range(_MAXIMUM_ATTEMPT_COUNT):
-            read = await self._read(sender, clock, is_retry=attempt_index > 0)
-            if identity := await read.cache.find_mismatch(read.context.view.head, header):
-                return refuse_identity(read.context, read.record, header, identity).reply
-            decision = decide_upload(read.context, read.record, header, payload, read.cache.screen)
-            if decision.stages_update and decision.record is not None:
-                write = _create_write(device_number, read, decision.record)
-                head_revision = read.context.view.revisions.head
-                slot = _get_scheduled_slot(read)
-                update = UpdateWrite(write, head_revision, header, payload, slot)
-                is_committed = await self._commit_write(update)
-            else:
-                is_committed = await self._commit_record(device_number, read, decision)
-            if is_committed:
-                log_transition(read.record, decision.record or read.record)
-                return decision.reply
-        raise RetryLaterError(f"the update of device {device_number} keeps conflicting")
-
-    async def _commit_record(self, device_number: int, read: _Read, decision: Decision) -> bool:
-        if decision.record is None and not read.has_new_secret:
-            return True
-        record = decision.record or read.record
-        return await self._commit_write(_create_write(device_number, read, record))
-
-    async def _commit_write(self, write: Write) -> bool:
-        """Return False if the request must be decided again."""
-        try:
-            return await self._writes.submit(write)
+            results = await self._commit_writes([commit.write for commit in commits])
         except FailoverError:
             # Like the device's own retry, but without its bytes. Both attempts compare the same
             # record, so at most one of them commits.
             self._count_failover()
-            return False
+            results = [False] * len(commits)
+        except Exception as error:
+            results = [error] * len(commits)
+        for commit, result in zip(commits, results, strict=True):
+            request, read, decision, answer, _ = commit
+            is_check_in = isinstance(request.message, CheckIn)
+            if isinstance(result, Exception):
+                self._finish_request(request, result)
+            elif result:
+                if not is_check_in:
+                    log_transition(read.record, decision.record or read.record)
+                self._finish_request(request, answer)
+            elif request.respond is not None:
+                # Without a failover, an equal record is that of a concurrent copy of the request.
+                has_failover = self._failover_count > failover_count
+                if is_check_in and has_failover and decision.record != read.record:
+                    request.unconfirmed += (commit,)
+                self._retry_request(request)
 
     def _count_failover(self) -> None:
         self._failover_count += 1
@@ -238,40 +361,9 @@ class Admission:
         is_incomplete = self._deciding_count and age_seconds < _MAXIMUM_COMMIT_DELAY_SECONDS
         return _COMMIT_POLL_SECONDS if is_incomplete else 0
 
-    async def _read_after_publish(
-        self, sender: Sender, clock: RequestClock, is_retry: bool
-    ) -> _Read:
-        read = await self._read(sender, clock, is_retry)
-        view = read.context.view
-        if view.head.sealed and await self._publication.wait_for_new_head(view):
-            read = await self._read(sender, clock, is_retry=True)
-        return read
-
-    async def _read(self, sender: Sender, clock: RequestClock, is_retry: bool) -> _Read:
-        # A simulation runs its devices on a few threads, each of which waits for this response.
-        is_urgent = is_retry or (clock.has_simulated_time and self._has_simulated_clock)
-        view, cache, device, copy_index = await self._reads.submit(sender.device_number, is_urgent)
-        record, revision = _check_enrollment(view, sender, device)
-        if has_new_secret := record.enrollment.secret_generation < sender.secret_generation:
-            # The secret is from `enroll`. Its first use retires the device's earlier ones.
-            record = record.replace_enrollment(
-                secret_generation=sender.secret_generation, nonce_digest=None
-            )
-        record = ledger.advance_day(record, view.clock.day)
-        if (request_time := clock.find_time(view)) is None:
-            raise RetryLaterError("the leader has not confirmed this node's time")
-        context = RequestContext(
-            self._context.manifest,
-            view.select_site(record.enrollment.site),
-            request_time + copy_index * _COPY_OFFSET_SECONDS,
-            cache.rejected,
-        )
-        return _Read(context, record, revision, cache, has_new_secret)
-
     async def _read_records(
         self, numbers: list[int]
-    ) -> list[tuple[ClusterView, EpochCache, StoredDevice | None, int]]:
-        """The last item of each result counts the earlier occurrences of its device number."""
+    ) -> tuple[ClusterView, EpochCache, list[StoredDevice | None]]:
         cache, model = self._epoch_cache, self._context.model
         # Batches overlap, so `cache.newest` can advance during the read.
         expected = cache.newest if cache else VersionEntry()
@@ -290,14 +382,41 @@ class Admission:
         self.pacer.limit_delay(view.control.plan.round_seconds)
         self._maximum_slow_delay_seconds = _SLOW_DELAY_ROUND_SHARE * view.control.plan.round_seconds
         self._has_simulated_clock = view.clock.window is not None
-        reads, copy_counts = [], Counter[int]()
-        for number, device in zip(numbers, devices, strict=True):
-            reads.append((view, cache, device, copy_counts[number]))
-            copy_counts[number] += 1
-        return reads
+        return view, cache, devices
 
     def _update_upload_limit(self, view: ClusterView) -> None:
-        self._upload_limit = max(shell.upload_bytes for shell in view.control.plan.shells)
+        self.upload_limit = max(shell.upload_bytes for shell in view.control.plan.shells)
+
+
+class _BatchReader:
+    """Prepares the records of one batch for their decisions, which share their contexts."""
+
+    def __init__(self, context: CoordinatorContext, view: ClusterView, cache: EpochCache) -> None:
+        self._manifest, self._view, self._cache = context.manifest, view, cache
+        self._copy_counts: dict[int, int] = {}
+        self._contexts: dict[tuple[str, float], RequestContext] = {}
+
+    def create_read(self, request: Submission, device: StoredDevice | None) -> _Read:
+        view, sender = self._view, request.sender
+        copy_index = self._copy_counts.get(sender.device_number, 0)
+        self._copy_counts[sender.device_number] = copy_index + 1
+        record, revision = _check_enrollment(view, sender, device)
+        if has_new_secret := record.enrollment.secret_generation < sender.secret_generation:
+            # The secret is from `enroll`. Its first use retires the device's earlier ones.
+            record = record.replace_enrollment(
+                secret_generation=sender.secret_generation, nonce_digest=None
+            )
+        record = ledger.advance_day(record, view.clock.day)
+        if (request_time := request.clock.find_time(view)) is None:
+            raise RetryLaterError("the leader has not confirmed this node's time")
+        request_time += copy_index * _COPY_OFFSET_SECONDS
+        site = record.enrollment.site
+        key = site if site in view.sites else "", request_time
+        if (context := self._contexts.get(key)) is None:
+            context = self._contexts[key] = RequestContext(
+                self._manifest, view.select_site(site), request_time, self._cache.rejected
+            )
+        return _Read(context, record, revision, self._cache, has_new_secret)
 
 
 def _check_enrollment(
@@ -319,7 +438,7 @@ def _create_write(device_number: int, read: _Read, record: DeviceRecord) -> Reco
     return RecordWrite(device, read.context.view.revisions.settings)
 
 
-async def _read_parts(differences: DifferenceStore, reply: Reply) -> list[memoryview]:
+async def _read_parts(differences: DifferenceSource, reply: Reply) -> list[memoryview]:
     chunks = []
     for part in reply.parts:
         key = DifferenceKey(part.shell, part.from_version, part.to_version)

@@ -4,7 +4,6 @@ A request has a nonce that the device saves before it sends. The device's record
 so the retry after a lost response gets the same secret, and nobody else does.
 """
 
-import contextlib
 import dataclasses
 import hmac
 from functools import partial
@@ -81,6 +80,13 @@ class DeviceCredentials:
         self._context = context
         self.exchange_recorder = ContestedExchangeRecorder()
         self.secrets = SharedRead(partial(read_secrets, context))
+
+    def verify_with_cached_secrets(
+        self, prefix: RequestPrefix, data: bytes
+    ) -> SignedMessage | None:
+        """Like `verify_signature`, but return None if that is needed to decide."""
+        secrets = self.secrets.get_cached(MAXIMUM_CACHE_SECONDS)
+        return None if secrets is None else _decode_signed_message(secrets, prefix, data)
 
     async def verify_signature(self, prefix: RequestPrefix, data: bytes) -> SignedMessage:
         """Decode the message `data`, or raise AuthenticationError."""
@@ -249,10 +255,12 @@ def _decode_signed_message(
 ) -> SignedMessage | None:
     for generation, cluster_secret in reversed(list(enumerate(secrets.list_secrets()))):
         secret = derive_device_secret(cluster_secret, prefix.device_number, prefix.enrollment_id)
-        with contextlib.suppress(AuthenticationError):
+        try:
             message = framing.decode_request_message(prefix, secret, data)
-            is_retired = generation < secrets.generation
-            return SignedMessage(prefix, message, generation, is_retired, cluster_secret)
+        except AuthenticationError:
+            continue
+        is_retired = generation < secrets.generation
+        return SignedMessage(prefix, message, generation, is_retired, cluster_secret)
     return None
 
 

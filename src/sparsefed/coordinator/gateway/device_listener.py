@@ -1,4 +1,8 @@
-"""Accepts the devices' connections, and bounds their number and the rate of their handshakes.
+"""Accepts the devices' connections, polls them, and bounds their number and their handshakes.
+
+One callback serves all ready sockets, a stage at a time: TLS input, then the handler. Responses
+leave together too. Under load the polls are spaced out, because code that runs for many connections
+in a row stays in the processor's caches. See journal/batch-gateway.md.
 
 A connection waits in a queue until the gateway has capacity. There it costs a descriptor, but no
 handshake and no buffer. See journal/overload.md.
@@ -8,11 +12,12 @@ import asyncio
 import contextlib
 import functools
 import resource
+import select
 import socket
 import struct
 import time
-from collections import OrderedDict
-from collections.abc import AsyncIterator, Callable
+from collections import OrderedDict, deque
+from collections.abc import AsyncIterator, Callable, Iterable
 
 from OpenSSL import SSL
 
@@ -20,7 +25,6 @@ from sparsefed.coordinator.gateway.handler import Gateway
 from sparsefed.coordinator.gateway.http_connection import HttpConnection
 from sparsefed.coordinator.gateway.steering import Steering, create_steering
 from sparsefed.network.listening import accept_connections
-from sparsefed.network.tls_stream import TlsStream
 from sparsefed.protocol.slack import GATEWAY_WINDOW_BYTES, MAXIMUM_BUFFER_BYTES
 
 MAXIMUM_CONNECTION_COUNT = 16_384
@@ -30,17 +34,24 @@ MAXIMUM_DEVICE_REQUEST_COUNT = 4
 # The remaining descriptors are for blobs, cached differences and the other nodes.
 _DESCRIPTOR_SHARE = 0.75
 # Enough for full batches, and low enough that requests are seldom shed after their handshake.
-_MAXIMUM_BACKLOG_COUNT = 320
+_MAXIMUM_BACKLOG_COUNT = 640
 # A stalled handshake holds up the queue for no longer.
 _HANDSHAKE_SECONDS = 1.0
+# Between two groups of handshakes, a busy process first finishes what it has started.
+_HANDSHAKE_GROUP_SIZE = 32
+# Once a connection has waited this long, the newest go first. The oldest are about to time out, so
+# their handshakes would be wasted.
+_OVERLOAD_WAIT_SECONDS = 0.5
 _CAPACITY_POLL_SECONDS = 0.005
-# Under load, handshakes run in bursts, which saves wakeups and cache misses.
-_BUSY_REQUEST_COUNT = 16
-_ACCEPT_PAUSE_SECONDS = 0.05
-_STANDBY_PAUSE_SECONDS = 2 * _ACCEPT_PAUSE_SECONDS
-# Further connections are left to the other gateways, until the kernel's queue is half full.
+_EVENTS_PER_POLL = 512
+_STANDBY_PAUSE_SECONDS = 0.1
+# Further connections are left to the other gateways, unless many wait in the kernel's queue.
 _SHORT_QUEUE_SIZE = 32
+_LONG_KERNEL_QUEUE_SIZE = 512
 _QUEUE_SIZES = struct.Struct("24xII")  # Of a listening socket's TCP_INFO: current and maximum.
+_MINIMUM_SWEEP_SECONDS = 0.05
+# Below FIRST_INTERIM_SECONDS, so a request that starts after a sweep is not yet due at the next.
+_MAXIMUM_SWEEP_SECONDS = 0.5
 _SHUTDOWN_SECONDS = 5
 _TCP_ESTABLISHED = b"\x01"
 
@@ -55,7 +66,7 @@ async def serve_devices(
 ) -> AsyncIterator["Listener"]:
     """Serve on `server_socket`. On exit, close it and finish the requests in progress.
 
-    `on_activity` is called for each new connection and each authenticated request.
+    `on_activity` is called after each new connection and each authenticated request.
     """
     _set_gateway_window(server_socket)
     listener = Listener(gateway, tls_context, on_activity, steering or create_steering(1)[0])
@@ -81,6 +92,8 @@ def _set_gateway_window(server_socket: socket.socket) -> None:
 
 
 class Listener:
+    """The `ConnectionOwner` of the devices' connections."""
+
     def __init__(
         self,
         gateway: Gateway,
@@ -92,84 +105,146 @@ class Listener:
         self._on_activity = on_activity
         self._gateway = gateway
         self._tls_context = tls_context
+        self._loop = asyncio.get_running_loop()
         descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._connection_limit = min(MAXIMUM_CONNECTION_COUNT, descriptor_limit * _DESCRIPTOR_SHARE)
-        self._queue: asyncio.Queue[socket.socket] = asyncio.Queue()
-        self._tasks: dict[TlsStream, asyncio.Task[None]] = {}
-        # The connections without an authenticated request, from the longest idle one on.
-        self._idle_streams: OrderedDict[TlsStream, None] = OrderedDict()
-        # The other connections, by device number, from the oldest request on.
-        self._active_streams: dict[int, list[TlsStream]] = {}
-        self._device_numbers: dict[TlsStream, int] = {}
-        self._handshake_start_times: OrderedDict[TlsStream, float] = OrderedDict()
-        self._is_stopping = False
-        self._starter = asyncio.create_task(self._start_connections())
+        # With their arrival times, oldest first.
+        self._queue: deque[tuple[socket.socket, float]] = deque()
+        self._connections: dict[int, HttpConnection] = {}
+        # The connections that a new one may replace, from the longest idle one on.
+        self._idle_connections: OrderedDict[HttpConnection, None] = OrderedDict()
+        # By device number: those with an authenticated request, from the oldest request on.
+        self._active_connections: dict[int, list[HttpConnection]] = {}
+        # By device number: the one on which the device is going to upload.
+        self._training_connections: dict[int, HttpConnection] = {}
+        self._device_numbers: dict[HttpConnection, int] = {}
+        self._handshake_start_times: OrderedDict[HttpConnection, float] = OrderedDict()
+        self._unflushed: list[HttpConnection] = []
+        self._start_timer: asyncio.Handle | None = None
+        self._sweep_timer: asyncio.Handle | None = None
+        self._poll_timer: asyncio.Handle | None = None
+        self._all_closed: asyncio.Future[None] | None = None
+        self.poller = select.epoll()
+        self._watch_poller()
 
     async def stop(self) -> None:
-        self._is_stopping = True
-        self._starter.cancel()
-        while not self._queue.empty():
-            self._queue.get_nowait().close()
-        while self._idle_streams:
-            self._close_longest_idle()
-        if self._tasks:
-            _, unfinished = await asyncio.wait(self._tasks.values(), timeout=_SHUTDOWN_SECONDS)
-            for task in unfinished:
-                task.cancel()
+        self._all_closed = self._loop.create_future()
+        while self._queue:
+            self._queue.pop()[0].close()
+        for connection in [*self._idle_connections, *self._training_connections.values()]:
+            connection.close()
+        try:
+            if self._connections:
+                await asyncio.wait([self._all_closed], timeout=_SHUTDOWN_SECONDS)
+        finally:
+            for connection in list(self._connections.values()):
+                connection.close()
+            for timer in filter(None, (self._start_timer, self._sweep_timer, self._poll_timer)):
+                timer.cancel()
+            self._loop.remove_reader(self.poller.fileno())
+            self.poller.close()
 
     def reset_connections(self) -> None:
         """Abort all transfers, so that their devices continue on another node."""
-        for stream, task in self._tasks.items():
-            stream.enable_reset()
-            task.cancel()
+        for connection in list(self._connections.values()):
+            connection.reset()
 
     def enqueue_connection(self, connected_socket: socket.socket) -> None:
         self._on_activity()
-        if self._queue.qsize() + len(self._tasks) >= self._connection_limit:
-            if not self._idle_streams:
+        if len(self._queue) + len(self._connections) >= self._connection_limit:
+            if self._is_overloaded():
+                self._queue.popleft()[0].close()
+            elif self._idle_connections:
+                next(iter(self._idle_connections)).close()
+            else:
                 connected_socket.close()  # The device tries another node.
                 return
-            self._close_longest_idle()
-        self._queue.put_nowait(connected_socket)
+        self._queue.append((connected_socket, time.monotonic()))
+        if self._start_timer is None:
+            self._start_timer = self._loop.call_soon(self._start_connections)
 
     def choose_pause(self) -> float:
         """Return the seconds for which no connection is accepted, now that none waits."""
         self._steering.claim_connections()
-        has_load = self._gateway.count_waiting_requests() >= _BUSY_REQUEST_COUNT
         # During a pause, a busy gateway would take this one's share of the connections.
-        return _ACCEPT_PAUSE_SECONDS if has_load and self._steering.is_load_light() else 0
+        return self._gateway.pacer.choose_pause() if self._steering.is_load_light() else 0
 
     def choose_delay(self, server_socket: socket.socket) -> float:
         """Return the seconds for which the waiting connections are left to other gateways."""
         if self._steering.is_claimed():
             return _STANDBY_PAUSE_SECONDS
-        if self._queue.qsize() < _SHORT_QUEUE_SIZE:
+        if len(self._queue) < _SHORT_QUEUE_SIZE:
             return 0
         self._steering.mark_busy()
         info = server_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _QUEUE_SIZES.size)
         size, maximum_size = _QUEUE_SIZES.unpack(info)
-        return _CAPACITY_POLL_SECONDS if size < maximum_size / 2 else 0
+        is_short = size < min(maximum_size / 2, _LONG_KERNEL_QUEUE_SIZE)
+        return _CAPACITY_POLL_SECONDS if is_short and not self._is_overloaded() else 0
 
-    def _close_longest_idle(self) -> None:
-        stream, _ = self._idle_streams.popitem(last=False)
-        self._tasks[stream].cancel()
+    def schedule_flush(self, connection: HttpConnection) -> None:
+        if not self._unflushed:
+            self._loop.call_soon(self._flush_connections)
+        self._unflushed.append(connection)
 
-    async def _start_connections(self) -> None:
-        while True:
-            while self._count_backlog() >= _MAXIMUM_BACKLOG_COUNT:
-                await asyncio.sleep(_CAPACITY_POLL_SECONDS)
-            connected_socket = await self._queue.get()
-            state = connected_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)
-            if state != _TCP_ESTABLISHED:  # The device's timeout has passed.
-                connected_socket.close()
-                continue
-            stream = TlsStream(self._tls_context, connected_socket)
-            with contextlib.suppress(OSError):  # A silent connection does not hold up the queue.
-                connected_socket.recv(1, socket.MSG_PEEK)
-                self._handshake_start_times[stream] = time.monotonic()
-            self._tasks[stream] = asyncio.create_task(self._serve_connection(stream))
-            # With one handshake per iteration, a busy process first finishes what it has started.
-            await asyncio.sleep(0)
+    def handle_idle(self, connection: HttpConnection) -> None:
+        device_number = self._device_numbers.get(connection)
+        self._release_connection(connection)
+        if self._all_closed is not None:
+            connection.close()
+            return
+        if device_number is not None and connection in self._gateway.upload_deadlines:
+            if earlier := self._training_connections.get(device_number):
+                self._release_connection(earlier)
+                self._idle_connections[earlier] = None
+            self._training_connections[device_number] = connection
+            self._device_numbers[connection] = device_number
+        else:
+            self._idle_connections[connection] = None
+        if connection.has_input():
+            self._loop.call_soon(self._handle_inputs, [connection])
+
+    def handle_failure(self, connection: HttpConnection, error: OSError) -> None:
+        self._gateway.handle_failure(connection, error)
+
+    def handle_close(self, connection: HttpConnection) -> None:
+        self._gateway.handle_close(connection)
+        self._release_connection(connection)
+        self._handshake_start_times.pop(connection, None)
+        del self._connections[connection.descriptor]
+        if self._all_closed is not None and not self._connections:
+            self._all_closed.set_result(None)
+
+    def _is_overloaded(self) -> bool:
+        return bool(self._queue) and time.monotonic() - self._queue[0][1] > _OVERLOAD_WAIT_SECONDS
+
+    def _start_connections(self) -> None:
+        self._start_timer, queue, started = None, self._queue, list[HttpConnection]()
+        count = min(_MAXIMUM_BACKLOG_COUNT - self._count_backlog(), _HANDSHAKE_GROUP_SIZE)
+        take_connection = queue.pop if self._is_overloaded() else queue.popleft
+        while queue and len(started) < count:
+            if connection := self._create_connection(take_connection()[0]):
+                started.append(connection)
+        if queue:
+            delay = 0 if started else _CAPACITY_POLL_SECONDS
+            self._start_timer = self._loop.call_later(delay, self._start_connections)
+        if self._sweep_timer is None and started:
+            self._sweep_timer = self._loop.call_later(_MAXIMUM_SWEEP_SECONDS, self._sweep_timers)
+        self._handle_inputs([item for item in started if item.handle_events()])
+
+    def _create_connection(self, connected_socket: socket.socket) -> HttpConnection | None:
+        state = connected_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)
+        if state != _TCP_ESTABLISHED:  # The device's timeout has passed.
+            connected_socket.close()
+            return None
+        connected_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+        connection = HttpConnection(self, self._tls_context, connected_socket)
+        connection.limit_retransmissions(self._gateway.smallest_daily_bytes)
+        self._connections[connection.descriptor] = connection
+        self._idle_connections[connection] = None
+        with contextlib.suppress(OSError):  # A silent connection does not hold up the queue.
+            connected_socket.recv(1, socket.MSG_PEEK)
+            self._handshake_start_times[connection] = time.monotonic()
+        return connection
 
     def _count_backlog(self) -> int:
         """Return the number of requests that wait for the stores, or are about to arrive."""
@@ -179,38 +254,63 @@ class Listener:
             start_times.popitem(last=False)
         return len(start_times) + self._gateway.count_waiting_requests()
 
-    def _start_request(self, stream: TlsStream, device_number: int) -> None:
+    def _watch_poller(self) -> None:
+        self._loop.add_reader(self.poller.fileno(), self._poll_connections)
+
+    def _poll_connections(self) -> None:
+        end_time = time.monotonic() + self._gateway.pacer.choose_pause()
+        events = self.poller.poll(0, _EVENTS_PER_POLL)
+        ready = [self._connections[descriptor] for descriptor, _ in events]
+        self._handle_inputs([connection for connection in ready if connection.handle_events()])
+        if len(events) < _EVENTS_PER_POLL and (seconds := end_time - time.monotonic()) > 0:
+            self._loop.remove_reader(self.poller.fileno())
+            self._poll_timer = self._loop.call_later(seconds, self._watch_poller)
+
+    def _handle_inputs(self, connections: Iterable[HttpConnection]) -> None:
+        for connection in connections:
+            self._handshake_start_times.pop(connection, None)
+            self._gateway.handle_input(connection, self._start_request)
+
+    def _flush_connections(self) -> None:
+        connections, self._unflushed = self._unflushed, []
+        for connection in connections:
+            connection.flush_output()
+
+    def _sweep_timers(self) -> None:
+        now, connections = time.monotonic(), self._connections.values()
+        next_time = min((item.timer_time for item in connections), default=0)
+        self._sweep_timer = None
+        if connections:
+            seconds = min(max(next_time - now, _MINIMUM_SWEEP_SECONDS), _MAXIMUM_SWEEP_SECONDS)
+            self._sweep_timer = self._loop.call_later(seconds, self._sweep_timers)
+        if next_time <= now:
+            due = [item for item in connections if item.timer_time <= now]
+            self._handle_inputs([item for item in due if item.handle_timer(now)])
+        if len(self._connections) >= self._connection_limit:
+            self._release_late_connections(now)
+
+    def _release_late_connections(self, now: float) -> None:
+        for connection in list(self._training_connections.values()):
+            if self._gateway.upload_deadlines[connection] < now:
+                self._release_connection(connection)
+                self._idle_connections[connection] = None
+
+    def _start_request(self, connection: HttpConnection, device_number: int) -> None:
         self._on_activity()
-        del self._idle_streams[stream]
-        self._device_numbers[stream] = device_number
-        streams = self._active_streams.setdefault(device_number, [])
-        streams.append(stream)
-        if len(streams) > MAXIMUM_DEVICE_REQUEST_COUNT:
-            self._tasks[streams[0]].cancel()
-            self._end_request(streams[0])
+        self._release_connection(connection)
+        self._device_numbers[connection] = device_number
+        connections = self._active_connections.setdefault(device_number, [])
+        connections.append(connection)
+        if len(connections) > MAXIMUM_DEVICE_REQUEST_COUNT:
+            connections[0].close()
 
-    def _end_request(self, stream: TlsStream) -> None:
-        if (device_number := self._device_numbers.pop(stream, None)) is not None:
-            self._active_streams[device_number].remove(stream)
-            if not self._active_streams[device_number]:
-                del self._active_streams[device_number]
-
-    async def _serve_connection(self, stream: TlsStream) -> None:
-        connection = HttpConnection(stream)
-        start_request = functools.partial(self._start_request, stream)
-        try:
-            with contextlib.suppress(ConnectionError, TimeoutError):
-                connection.limit_retransmissions(self._gateway.smallest_daily_bytes)
-                while not self._is_stopping:
-                    self._idle_streams[stream] = None
-                    await connection.wait_for_request()
-                    self._handshake_start_times.pop(stream, None)
-                    if not await self._gateway.handle_request(connection, start_request):
-                        break
-                    self._end_request(stream)
-        finally:
-            self._end_request(stream)
-            self._idle_streams.pop(stream, None)
-            self._handshake_start_times.pop(stream, None)
-            del self._tasks[stream]
-            stream.close()
+    def _release_connection(self, connection: HttpConnection) -> None:
+        """Remove `connection` from the idle, the training or the active ones."""
+        if (device_number := self._device_numbers.pop(connection, None)) is None:
+            self._idle_connections.pop(connection, None)
+        elif self._training_connections.get(device_number) is connection:
+            del self._training_connections[device_number]
+        else:
+            self._active_connections[device_number].remove(connection)
+            if not self._active_connections[device_number]:
+                del self._active_connections[device_number]

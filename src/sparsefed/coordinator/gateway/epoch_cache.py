@@ -6,7 +6,7 @@ from typing import NamedTuple
 import structlog
 
 from sparsefed.aggregation.screening import UpdateScreen
-from sparsefed.coordinator.downloads.differences import DifferenceStore
+from sparsefed.coordinator.downloads.differences import DifferenceSource, DifferenceStore
 from sparsefed.coordinator.downloads.rollbacks import NONE_REJECTED
 from sparsefed.coordinator.models.records import Epoch, Head, VersionRecord
 from sparsefed.coordinator.state.context import CoordinatorContext
@@ -14,6 +14,8 @@ from sparsefed.coordinator.state.records import decode_value
 from sparsefed.coordinator.state.transactions import run_query
 from sparsefed.protocol.messages import CheckIn, Identity, UpdateHeader, compute_fingerprint
 from sparsefed.storage.metadata import Entry
+
+_MAXIMUM_FINGERPRINT_COUNT = 4_096
 
 _logger = structlog.get_logger()
 
@@ -35,6 +37,8 @@ class EpochCache:
         self._shell_count = context.manifest.shell_count
         self._highest_lost_version = 0
         self._model = context.model
+        # By the versions of a device's shells, all of which are published.
+        self._fingerprints: dict[tuple[int, ...], int] = {}
         self.newest = VersionEntry()
         self.rejected = NONE_REJECTED
         """By the rollbacks up to `newest`."""
@@ -62,7 +66,9 @@ class EpochCache:
             record for record in records if record.version > head.model_version
         )
 
-    async def find_mismatch(self, head: Head, message: CheckIn | UpdateHeader) -> Identity | None:
+    async def find_mismatch(
+        self, head: Head, message: CheckIn | UpdateHeader, differences: DifferenceSource
+    ) -> Identity | None:
         """Return the coordinator's identity if `message` has the fingerprint of another.
 
         The checksums also detect old data directories that were copied back without a new epoch.
@@ -70,22 +76,34 @@ class EpochCache:
         if message.fingerprint is None:
             return None
         shells = message.shells[: self._shell_count] if isinstance(message, CheckIn) else ()
+        versions = tuple([progress.version for progress in shells])
+        if self._fingerprints.get(versions) == message.fingerprint:
+            return None
         checksums = [
-            await self._find_checksum(head, shell, progress.version)
-            for shell, progress in enumerate(shells)
+            await self._find_checksum(head, shell, version, differences)
+            for shell, version in enumerate(versions)
         ]
         identity = Identity(self.epoch.model_digest, self.epoch.epoch_id, tuple(checksums))
-        return None if compute_fingerprint(identity) == message.fingerprint else identity
+        fingerprint = compute_fingerprint(identity)
+        if all(
+            not version or head.model_version <= version <= head.version for version in versions
+        ):
+            if len(self._fingerprints) >= _MAXIMUM_FINGERPRINT_COUNT:
+                self._fingerprints.clear()
+            self._fingerprints[versions] = fingerprint
+        return None if fingerprint == message.fingerprint else identity
 
-    async def _find_checksum(self, head: Head, shell: int, version: int) -> int | None:
+    async def _find_checksum(
+        self, head: Head, shell: int, version: int, differences: DifferenceSource
+    ) -> int | None:
         if 0 < version < head.model_version:
             # After an undo, a device that never left the model must keep its weights.
             with contextlib.suppress(IndexError):  # The version's model had fewer shells.
                 if head.resumed_age:
-                    return await self.differences.read_checksum(shell, version)
+                    return await differences.read_checksum(shell, version)
             return None
         if version <= head.version:
-            return await self.differences.read_checksum(shell, version)
+            return await differences.read_checksum(shell, version)
         if version > self._highest_lost_version:
             self._highest_lost_version = version
             _logger.warning(

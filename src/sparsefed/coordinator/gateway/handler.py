@@ -1,26 +1,42 @@
-"""Answers one request of a device: framing, authentication, size limits and load shedding."""
+"""Answers the requests of devices: framing, authentication, size limits and load shedding.
+
+A request advances whenever its connection has input, and ends with one response or with the
+connection. The usual one has no task. Only one that must first read the metadata gets a task: for
+a credential, or if the cached secrets or upload limit do not admit it.
+"""
 
 import asyncio
-import contextlib
 import dataclasses
 import random
 import time
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import Callable, Sequence
+from functools import partial
 from http import HTTPStatus
-from typing import NamedTuple
 
 import structlog
 
 from sparsefed.budget.settings import MAXIMUM_DAILY_BYTES
-from sparsefed.coordinator.clock.request_time import RequestClock
-from sparsefed.coordinator.gateway.admission import Admission, RetryLaterError, Sender
+from sparsefed.coordinator.clock.request_time import DEFAULT_REQUEST_CLOCK, RequestClock
+from sparsefed.coordinator.gateway.admission import (
+    Admission,
+    Answer,
+    RetryLaterError,
+    Sender,
+    Submission,
+)
 from sparsefed.coordinator.gateway.credentials import (
     DeviceCredentials,
     RenewalRequiredError,
     SignedMessage,
     add_renewal_key_tag,
 )
-from sparsefed.coordinator.gateway.http_connection import HttpConnection, RequestHead
+from sparsefed.coordinator.gateway.http_connection import (
+    IDLE,
+    RECEIVING,
+    WAITING,
+    HttpConnection,
+    RequestHead,
+)
 from sparsefed.coordinator.gateway.rejection_counts import RejectionCounter, get_rejection_directory
 from sparsefed.coordinator.gateway.request_metrics import RequestMetrics
 from sparsefed.coordinator.gateway.upload_buffer import BufferFullError, UploadBuffer
@@ -29,16 +45,20 @@ from sparsefed.protocol import framing
 from sparsefed.protocol.binary import DecodeError, encode_record
 from sparsefed.protocol.credentials import get_authority_generation, get_server_name
 from sparsefed.protocol.factory_proof import sign_response
-from sparsefed.protocol.messages import CheckIn, FactoryProof, Reply, SecretExchange, UpdateHeader
+from sparsefed.protocol.messages import CheckIn, FactoryProof, SecretExchange, UpdateHeader
 from sparsefed.storage.blobs import BlobUnavailableError
+from sparsefed.storage.hedging import discard_outcome
 from sparsefed.storage.metadata import MetadataUnavailableError
 
-MAXIMUM_REQUEST_COUNT = 1024
+MAXIMUM_REQUEST_COUNT = 2048
 MAXIMUM_BUFFERED_UPLOAD_BYTES = 128 << 20
 
 _RETRY_AFTER_SECONDS = (1, 5)
 
 _logger = structlog.get_logger()
+
+AuthenticationHandler = Callable[[HttpConnection, int], None]
+"""Takes the connection of a request, and the number of the device that has signed it."""
 
 
 class _RejectionError(Exception):
@@ -46,9 +66,20 @@ class _RejectionError(Exception):
         self.status = status
 
 
-class _Response(NamedTuple):
-    outcome: str
-    chunks: list[bytes | memoryview]
+class _Request:
+    """Each attribute is set once the request has come that far."""
+
+    head: RequestHead | None = None
+    prefix: framing.RequestPrefix | None = None
+    signed: SignedMessage | None = None
+    clock = DEFAULT_REQUEST_CLOCK
+    task: asyncio.Task[SignedMessage | bytes] | None = None
+    submission: Submission | None = None
+
+    def __init__(self, connection: HttpConnection, on_authenticated: AuthenticationHandler) -> None:
+        self.connection = connection
+        self.on_authenticated = on_authenticated
+        self.start_time = time.monotonic()
 
 
 class Gateway:
@@ -62,178 +93,261 @@ class Gateway:
         self._admission = Admission(
             context, self._credentials.secrets, self._credentials.exchange_recorder
         )
+        self.pacer = self._admission.pacer
         self._metrics = RequestMetrics(context.cache_directory)
         self._rejections = RejectionCounter(get_rejection_directory(context.cache_directory))
-        self._request_count = 0
-        self._uploads = UploadBuffer()
+        self._requests: dict[HttpConnection, _Request] = {}
+        self._credential_request_count = 0
+        self._uploads = UploadBuffer(self._reject_request)
         self.smallest_daily_bytes = MAXIMUM_DAILY_BYTES
         """Of the replies so far. It stands for the budget of a device that is not yet known."""
+        self.upload_deadlines: dict[HttpConnection, float] = {}
+        """The monotonic deadlines of the connections whose last reply was an assignment."""
         self._is_isolated = False
-        self._request_timeouts: set[asyncio.Timeout] = set()
 
     def set_isolated(self, is_isolated: bool) -> None:
-        """While set, requests get status 503 at once, those in progress too."""
+        """While set, requests get status 503 at once. One in progress may still commit."""
         self._is_isolated = is_isolated
-        while is_isolated and self._request_timeouts:
-            self._request_timeouts.pop().reschedule(0)
+        if is_isolated:
+            for request in [item for item in self._requests.values() if item.head]:
+                self._reject_request(request, _RejectionError(HTTPStatus.SERVICE_UNAVAILABLE))
 
     def count_waiting_requests(self) -> int:
         """Return how many requests are waiting for the stores, as opposed to their devices."""
-        return self._admission.pacer.call_count
+        return self._admission.waiting_count + self._credential_request_count
 
-    async def handle_request(
-        self, connection: HttpConnection, on_authenticated: Callable[[int], None]
-    ) -> bool:
-        """Answer the next request, and return whether the connection may carry another."""
-        start_time = time.monotonic()
-        try:
-            head = await connection.read_head()
-            with connection.send_interim_responses(head):
-                async with self._abort_on_isolation():
-                    signed = await self._authenticate_request(connection, head)
-                    if not isinstance(signed.message, framing.FactoryRequest):
-                        on_authenticated(signed.prefix.device_number)
-                    response = await self._create_response(connection, head, signed)
-        except _RejectionError as error:
-            status = error.status
-        except BufferFullError:
-            status = HTTPStatus.SERVICE_UNAVAILABLE
-        except RenewalRequiredError:
-            status = framing.RENEWAL_REQUIRED_STATUS
-        except framing.UnsupportedVersionError:
-            status = HTTPStatus.UPGRADE_REQUIRED
-        except framing.AuthenticationError as error:
-            self._rejections.record_rejection(error.rejection)
-            status = HTTPStatus.UNAUTHORIZED
-        except (DecodeError, ConnectionError, TimeoutError):
-            status = HTTPStatus.BAD_REQUEST
-        except (MetadataUnavailableError, BlobUnavailableError, RetryLaterError) as error:
-            _logger.warning("request_unavailable", error=str(error))
-            status = HTTPStatus.SERVICE_UNAVAILABLE
-        except Exception:
-            _logger.exception("request_failed")
-            status = HTTPStatus.INTERNAL_SERVER_ERROR
+    def handle_input(
+        self, connection: HttpConnection, on_authenticated: AuthenticationHandler
+    ) -> None:
+        if connection.state == IDLE:
+            request = self._requests[connection] = _Request(connection, on_authenticated)
+            connection.start_request(request.start_time)
+        elif connection.state == RECEIVING:
+            request = self._requests[connection]
         else:
-            self._metrics.record_request(response.outcome, time.monotonic() - start_time)
-            await connection.send_response(response.chunks)
-            return head.is_persistent
-        self._metrics.record_request(f"http_{status.value}", time.monotonic() - start_time)
-        is_temporary = status == HTTPStatus.SERVICE_UNAVAILABLE
-        retry_seconds = 0 if self._is_isolated else random.randint(*_RETRY_AFTER_SECONDS)
-        await connection.send_error(status, retry_seconds if is_temporary else None)
-        await connection.discard_body()
-        return False
-
-    @contextlib.asynccontextmanager
-    async def _abort_on_isolation(self) -> AsyncIterator[None]:
-        """An aborted request may still commit, like one whose connection is lost."""
-        if self._is_isolated:
-            raise _RejectionError(HTTPStatus.SERVICE_UNAVAILABLE)
+            return
         try:
-            async with asyncio.timeout(None) as timeout:
-                self._request_timeouts.add(timeout)
-                yield
-        except TimeoutError:
-            if timeout.expired():
-                raise _RejectionError(HTTPStatus.SERVICE_UNAVAILABLE) from None
-            raise
-        finally:
-            self._request_timeouts.discard(timeout)
+            if request.signed is None:
+                self._receive_message(request)
+            else:
+                self._receive_payload(request)
+        except Exception as error:
+            self._reject_request(request, error)
 
-    async def _authenticate_request(
-        self, connection: HttpConnection, head: RequestHead
-    ) -> SignedMessage:
-        if head.method != b"POST" or head.target != b"/":
-            raise _RejectionError(HTTPStatus.NOT_FOUND)
-        encoded_prefix = await connection.read_body(framing.REQUEST_PREFIX_BYTES)
-        prefix = framing.decode_request_prefix(encoded_prefix)
-        encoded = await connection.read_body(prefix.message_size)
-        return await self._credentials.verify_signature(prefix, encoded)
+    def handle_failure(self, connection: HttpConnection, error: OSError) -> None:
+        self._reject_request(self._requests[connection], error)
 
-    async def _create_response(
-        self, connection: HttpConnection, head: RequestHead, signed: SignedMessage
-    ) -> _Response:
-        has_retired_authority = connection.get_server_name() in self._retired_server_names
-        if isinstance(message := signed.message, SecretExchange | framing.FactoryRequest):
-            _check_content_length(head, signed.prefix, 0)
-            return await self._issue_credential(connection, signed, message, has_retired_authority)
-        if signed.is_retired or has_retired_authority:
-            self._check_capacity(0)
-            with self._count_request():
-                await self._credentials.refuse_retired(signed)
-        reply, parts = await self._admit_request(connection, head, signed, message)
-        reply = add_renewal_key_tag(signed, reply)
-        connection.limit_retransmissions(reply.daily_bytes, head)
-        self.smallest_daily_bytes = min(self.smallest_daily_bytes, reply.daily_bytes)
-        outcome = reply.verdict or reply.reason or reply.action
-        return _Response(outcome.name.lower(), [framing.encode_reply(reply), *parts])
+    def handle_close(self, connection: HttpConnection) -> None:
+        self.upload_deadlines.pop(connection, None)
+        if request := self._requests.get(connection):
+            self._end_request(request)
 
-    async def _issue_credential(
-        self,
-        connection: HttpConnection,
-        signed: SignedMessage,
-        message: SecretExchange | framing.FactoryRequest,
-        has_retired_authority: bool,
-    ) -> _Response:
-        self._check_capacity(0)
-        binding, factory_key = connection.get_channel_binding(), ""
-        with self._count_request():
+    def _receive_message(self, request: _Request) -> None:
+        connection = request.connection
+        if request.head is None:
+            if (head := connection.take_head()) is None:
+                return
+            if self._is_isolated:
+                raise _RejectionError(HTTPStatus.SERVICE_UNAVAILABLE)
+            if head.method != b"POST" or head.target != b"/":
+                raise _RejectionError(HTTPStatus.NOT_FOUND)
+            request.head = head
+        if request.prefix is None:
+            if (data := connection.take_body(framing.REQUEST_PREFIX_BYTES)) is None:
+                return
+            request.prefix = framing.decode_request_prefix(data)
+        if (data := connection.take_body(request.prefix.message_size)) is None:
+            return
+        signed = self._credentials.verify_with_cached_secrets(request.prefix, data)
+        if signed is not None and self._is_admissible(connection, signed):
+            request.on_authenticated(connection, request.prefix.device_number)
+            self._accept_message(request, signed)
+        else:
+            connection.state = WAITING
+            request.task = asyncio.create_task(self._verify_message(request, request.prefix, data))
+            request.task.add_done_callback(partial(self._resume_request, request))
+
+    def _is_admissible(self, connection: HttpConnection, signed: SignedMessage) -> bool:
+        """Return whether `signed` can go to the admission without a read of the metadata."""
+        if signed.is_retired or self._has_retired_authority(connection):
+            return False
+        if isinstance(message := signed.message, UpdateHeader):
+            return message.size <= self._admission.upload_limit
+        return isinstance(message, CheckIn)
+
+    def _has_retired_authority(self, connection: HttpConnection) -> bool:
+        names = self._retired_server_names
+        return bool(names) and connection.get_server_name() in names
+
+    async def _verify_message(
+        self, request: _Request, prefix: framing.RequestPrefix, data: bytes
+    ) -> SignedMessage | bytes:
+        """Return a message for the admission, or the response to a request for a credential."""
+        signed = await self._credentials.verify_signature(prefix, data)
+        message, connection = signed.message, request.connection
+        if not isinstance(message, framing.FactoryRequest):
+            request.on_authenticated(connection, prefix.device_number)
+        if not isinstance(message, CheckIn | UpdateHeader):
+            _check_content_length(request, signed, 0)
+        elif not signed.is_retired and not self._has_retired_authority(connection):
+            size = message.size if isinstance(message, UpdateHeader) else 0
+            if not await self._admission.is_upload_size_allowed(size):
+                raise _RejectionError(HTTPStatus.REQUEST_ENTITY_TOO_LARGE)
+            return signed
+        return await self._issue_credential(connection, signed)
+
+    def _resume_request(self, request: _Request, task: asyncio.Task[SignedMessage | bytes]) -> None:
+        if request.task is None:  # It has ended meanwhile.
+            discard_outcome(task)
+            return
+        try:
+            if isinstance(result := task.result(), bytes):
+                self._send_response(request, "credential_issued", result, ())
+            else:
+                request.connection.resume_receiving()
+                self._accept_message(request, result)
+        except asyncio.CancelledError:  # The process is stopping.
+            request.connection.close()
+        except Exception as error:
+            self._reject_request(request, error)
+
+    async def _issue_credential(self, connection: HttpConnection, signed: SignedMessage) -> bytes:
+        """Return the response's body. Another message than a request for one is refused."""
+        self._check_capacity(is_in_round=False)
+        message, binding, factory_key = signed.message, connection.get_channel_binding(), ""
+        self._credential_request_count += 1
+        try:
             if isinstance(message, SecretExchange):
                 issued = await self._credentials.exchange_secret(signed, message)
-            else:
+            elif isinstance(message, framing.FactoryRequest):
                 issued, factory_key = await self._credentials.enroll_unit(
                     message, signed.prefix.device_number, binding
                 )
-        if has_retired_authority:
+            else:
+                await self._credentials.refuse_retired(signed)
+        finally:
+            self._credential_request_count -= 1
+        if self._has_retired_authority(connection):
             issued = dataclasses.replace(issued, authority_certificate=self._authority_certificate)
         body = encode_record(issued)
         if isinstance(message, FactoryProof):
-            body = sign_response(body, factory_key, binding)
-        return _Response("credential_issued", [body])
+            return sign_response(body, factory_key, binding)
+        return body
 
-    async def _admit_request(
-        self,
-        connection: HttpConnection,
-        head: RequestHead,
-        signed: SignedMessage,
-        message: CheckIn | UpdateHeader,
-    ) -> tuple[Reply, list[memoryview]]:
-        prefix = signed.prefix
-        sender = Sender(prefix.device_number, prefix.enrollment_id, signed.generation)
-        payload_size = 0 if isinstance(message, CheckIn) else message.size
-        if not await self._admission.is_upload_size_allowed(payload_size):
-            raise _RejectionError(HTTPStatus.REQUEST_ENTITY_TOO_LARGE)
-        _check_content_length(head, prefix, payload_size)
-        clock = RequestClock(head.headers)
-        self._check_capacity(payload_size)
+    def _accept_message(self, request: _Request, signed: SignedMessage) -> None:
+        """Continue with an authenticated check-in, or with an upload of an allowed size."""
+        connection, head, message = request.connection, request.head, signed.message
+        assert head is not None
+        payload_size = message.size if isinstance(message, UpdateHeader) else 0
+        _check_content_length(request, signed, payload_size)
+        if head.is_simulated:
+            request.clock = RequestClock(head.headers)
         if isinstance(message, CheckIn):
-            connection.request_payload(head)
-            with self._count_request():
-                return await self._admission.handle_check_in(sender, message, clock)
-        async with self._uploads.receive_payload(
-            connection, head, payload_size, MAXIMUM_BUFFERED_UPLOAD_BYTES
-        ) as payload:
-            # A request counts only once it has arrived, so that slow uploads delay no other one.
-            with self._count_request():
-                return await self._admission.handle_upload(sender, message, payload, clock), []
+            self._check_capacity(is_in_round=message.pending is not None)
+        else:
+            self._check_capacity(is_in_round=True)
+            self._uploads.add_upload(request, payload_size, MAXIMUM_BUFFERED_UPLOAD_BYTES)
+        if head.withholds_payload:
+            connection.send_interim_response()
+        request.signed = signed
+        self._receive_payload(request)
 
-    def _check_capacity(self, payload_size: int) -> None:
-        # Uploads finish work that is already paid for, so check-ins are shed first.
-        limit = MAXIMUM_REQUEST_COUNT if payload_size else MAXIMUM_REQUEST_COUNT // 2
-        if self._request_count >= limit:
+    def _receive_payload(self, request: _Request) -> None:
+        """A request counts only once it has arrived, so that slow uploads delay no other one."""
+        signed, payload = request.signed, b""
+        assert signed is not None
+        prefix, message = signed.prefix, signed.message
+        if not isinstance(message, CheckIn):
+            assert isinstance(message, UpdateHeader)
+            if (body := request.connection.take_body(message.size)) is None:
+                return
+            payload = body
+            self._uploads.mark_complete(request)
+        request.connection.state = WAITING
+        sender = Sender(prefix.device_number, prefix.enrollment_id, signed.generation)
+        request.submission = self._admission.submit_request(
+            sender, message, payload, request.clock, partial(self._send_answer, request)
+        )
+
+    def _check_capacity(self, is_in_round: bool) -> None:
+        # An upload or a query for its verdict finishes work that is already paid for.
+        limit = MAXIMUM_REQUEST_COUNT if is_in_round else MAXIMUM_REQUEST_COUNT // 2
+        if self.count_waiting_requests() >= limit:
             raise _RejectionError(HTTPStatus.SERVICE_UNAVAILABLE)
 
-    @contextlib.contextmanager
-    def _count_request(self) -> Iterator[None]:
-        self._request_count += 1
+    def _send_answer(self, request: _Request, answer: Answer | Exception) -> None:
+        if isinstance(answer, Exception):
+            self._reject_request(request, answer)
+            return
+        assert request.signed is not None
+        assert request.head is not None
+        connection, (reply, parts) = request.connection, answer
         try:
-            yield
-        finally:
-            self._request_count -= 1
+            reply = add_renewal_key_tag(request.signed, reply)
+            message = framing.encode_reply(reply)
+            connection.limit_retransmissions(reply.daily_bytes, request.head.is_simulated)
+        except Exception as error:
+            self._reject_request(request, error)
+            return
+        self.smallest_daily_bytes = min(self.smallest_daily_bytes, reply.daily_bytes)
+        if reply.assignment is None:
+            self.upload_deadlines.pop(connection, None)
+        else:
+            seconds = reply.assignment.deadline - reply.time
+            self.upload_deadlines[connection] = time.monotonic() + seconds
+        outcome = reply.verdict or reply.reason or reply.action
+        self._send_response(request, outcome.name.lower(), message, parts)
+
+    def _send_response(
+        self, request: _Request, outcome: str, message: bytes, parts: Sequence[memoryview]
+    ) -> None:
+        assert request.head is not None
+        self._end_request(request)
+        self._metrics.record_request(outcome, time.monotonic() - request.start_time)
+        request.connection.send_response(message, parts, request.head.is_persistent)
+
+    def _reject_request(self, request: _Request, error: Exception) -> None:
+        status = self._choose_status(error)
+        self._end_request(request)
+        self._metrics.record_request(f"http_{status.value}", time.monotonic() - request.start_time)
+        is_temporary = status == HTTPStatus.SERVICE_UNAVAILABLE
+        retry_seconds = 0 if self._is_isolated else random.randint(*_RETRY_AFTER_SECONDS)
+        request.connection.send_error(status, retry_seconds if is_temporary else None)
+
+    def _end_request(self, request: _Request) -> None:
+        """Release what `request` holds. Nothing answers it afterwards."""
+        del self._requests[request.connection]
+        self._uploads.release_upload(request)
+        if request.submission is not None:
+            self._admission.cancel_request(request.submission)
+        if request.task is not None:
+            request.task.cancel()
+        request.submission = request.task = None
+
+    def _choose_status(self, error: Exception) -> HTTPStatus:
+        match error:
+            case _RejectionError():
+                return error.status
+            case BufferFullError():
+                return HTTPStatus.SERVICE_UNAVAILABLE
+            case RenewalRequiredError():
+                return framing.RENEWAL_REQUIRED_STATUS
+            case framing.UnsupportedVersionError():
+                return HTTPStatus.UPGRADE_REQUIRED
+            case framing.AuthenticationError():
+                self._rejections.record_rejection(error.rejection)
+                return HTTPStatus.UNAUTHORIZED
+            case DecodeError() | ConnectionError() | TimeoutError():
+                return HTTPStatus.BAD_REQUEST
+            case MetadataUnavailableError() | BlobUnavailableError() | RetryLaterError():
+                _logger.warning("request_unavailable", error=str(error))
+                return HTTPStatus.SERVICE_UNAVAILABLE
+        _logger.error("request_failed", exc_info=error)
+        return HTTPStatus.INTERNAL_SERVER_ERROR
 
 
-def _check_content_length(
-    head: RequestHead, prefix: framing.RequestPrefix, payload_size: int
-) -> None:
-    if head.content_length != framing.REQUEST_PREFIX_BYTES + prefix.message_size + payload_size:
-        raise DecodeError(f"Content-Length {head.content_length} does not fit the message")
+def _check_content_length(request: _Request, signed: SignedMessage, payload_size: int) -> None:
+    assert request.head is not None
+    content_length = request.head.content_length
+    if content_length != framing.REQUEST_PREFIX_BYTES + signed.prefix.message_size + payload_size:
+        raise DecodeError(f"Content-Length {content_length} does not fit the message")

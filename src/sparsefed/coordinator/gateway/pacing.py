@@ -6,10 +6,6 @@ cannot fill a batch, and a delay would only slow them down. See journal/batch-pa
 """
 
 import time
-from collections.abc import Awaitable
-from typing import TypeVar
-
-ResultT = TypeVar("ResultT")
 
 MAXIMUM_DELAY_SECONDS = 0.45
 
@@ -21,6 +17,9 @@ _IDLE_GAP_COUNT = 16
 _MINIMUM_IDLE_SECONDS = 0.04
 _MAXIMUM_IDLE_SECONDS = 0.3
 _GAP_SMOOTHING = 1 / 32
+# Sockets are polled after this many mean gaps, which is before arrivals seem to have stopped.
+_PAUSE_GAP_COUNT = 12
+_PAUSE_DELAY_SHARE = 1 / 9
 _SMALL_BATCH_SIZE = 16
 _FIRST_BACKOFF_SECONDS = 0.1
 _MAXIMUM_BACKOFF_SECONDS = 4.0
@@ -30,7 +29,6 @@ class Pacer:
     """Delays batches from the time that requests overlap until a delay has gained little."""
 
     def __init__(self) -> None:
-        self.call_count = 0
         self._delay_seconds = MAXIMUM_DELAY_SECONDS
         self._is_delaying = False
         self._arrival_time = 0.0
@@ -42,21 +40,22 @@ class Pacer:
         """Keep the delay from using up a short round."""
         self._delay_seconds = min(MAXIMUM_DELAY_SECONDS, _MAXIMUM_ROUND_SHARE * round_seconds)
 
-    async def track_call(self, call: Awaitable[ResultT]) -> ResultT:
-        """Return the result of a request that has just arrived, and count it meanwhile."""
-        self.record_arrival(is_overlapping=self.call_count > 0)
-        self.call_count += 1
-        try:
-            return await call
-        finally:
-            self.call_count -= 1
-
     def record_arrival(self, is_overlapping: bool) -> None:
         now = time.monotonic()
         gap_seconds = min(now - self._arrival_time, _MAXIMUM_IDLE_SECONDS)
         self._mean_gap_seconds += _GAP_SMOOTHING * (gap_seconds - self._mean_gap_seconds)
         self._arrival_time = now
         self._is_delaying |= is_overlapping and now >= self._backoff_end_time
+
+    def stop_delaying(self) -> None:
+        self._is_delaying = False
+
+    def choose_pause(self) -> float:
+        """Return the seconds between two polls of the sockets."""
+        if not self._is_delaying:
+            return 0
+        gap_seconds = _PAUSE_GAP_COUNT * self._mean_gap_seconds
+        return min(gap_seconds, _PAUSE_DELAY_SHARE * self._delay_seconds)
 
     def choose_delay(self, request_count: int, age_seconds: float) -> float:
         """A `batching.DelayFunction`."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import os
 import zlib
 from pathlib import Path
@@ -30,10 +31,11 @@ class RequestMetrics:
             registry=self._registry,
             buckets=_BUCKET_SECONDS,
         )
+        self._get_series = functools.cache(self._histogram.labels)
         self._is_write_scheduled = False
 
     def record_request(self, outcome: str, seconds: float) -> None:
-        self._histogram.labels(outcome, self._process_id).observe(seconds)
+        self._get_series(outcome, self._process_id).observe(seconds)
         if not self._is_write_scheduled:
             self._is_write_scheduled = True
             loop = asyncio.get_running_loop()

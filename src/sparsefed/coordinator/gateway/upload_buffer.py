@@ -1,11 +1,10 @@
 """Bounds the memory of a gateway's uploads, and keeps slow uploads from holding all of it."""
 
-import asyncio
-import contextlib
 import time
-from collections.abc import AsyncIterator
+from collections.abc import Callable
+from typing import Generic, TypeVar
 
-from sparsefed.coordinator.gateway.http_connection import HttpConnection, RequestHead
+UploadT = TypeVar("UploadT")
 
 # An eviction wastes the bytes that the device has sent, so in a burst new uploads are refused.
 _MINIMUM_EVICTION_AGE_SECONDS = 5.0
@@ -17,48 +16,36 @@ class BufferFullError(Exception):
     """The upload was refused or evicted before its payload had arrived."""
 
 
-class UploadBuffer:
-    def __init__(self) -> None:
-        self._sizes: dict[asyncio.Timeout, int] = {}
+class UploadBuffer(Generic[UploadT]):
+    def __init__(self, on_eviction: Callable[[UploadT, BufferFullError], None]) -> None:
+        self._on_eviction = on_eviction
+        self._sizes: dict[UploadT, int] = {}
         self._total_bytes = 0
         # The start times of the uploads whose payloads are incomplete, oldest first.
-        self._start_times: dict[asyncio.Timeout, float] = {}
+        self._start_times: dict[UploadT, float] = {}
 
-    @contextlib.asynccontextmanager
-    async def receive_payload(
-        self, connection: HttpConnection, head: RequestHead, size: int, limit_bytes: int
-    ) -> AsyncIterator[bytes]:
-        """Yield the payload, which counts toward `limit_bytes` until the context exits."""
+    def add_upload(self, upload: UploadT, size: int, limit_bytes: int) -> None:
+        """Count `size` toward `limit_bytes` until `release_upload`, or raise BufferFullError."""
         while self._total_bytes >= limit_bytes:
             self._evict_upload(_PROTECTED_SHARE * limit_bytes)
-        connection.request_payload(head)
-        timeout = asyncio.timeout(None)
-        self._sizes[timeout], self._start_times[timeout] = size, time.monotonic()
+        self._sizes[upload], self._start_times[upload] = size, time.monotonic()
         self._total_bytes += size
-        try:
-            async with timeout:
-                payload = await connection.read_body(size)
-            self._start_times.pop(timeout, None)
-            yield payload
-        except TimeoutError:
-            if timeout.expired():
-                raise BufferFullError from None
-            raise
-        finally:
-            self._release_upload(timeout)
+
+    def mark_complete(self, upload: UploadT) -> None:
+        del self._start_times[upload]
+
+    def release_upload(self, upload: UploadT) -> None:
+        self._start_times.pop(upload, None)
+        self._total_bytes -= self._sizes.pop(upload, 0)
 
     def _evict_upload(self, protected_bytes: float) -> None:
         latest_start_time = time.monotonic() - _MINIMUM_EVICTION_AGE_SECONDS
-        for timeout, start_time in self._start_times.items():
+        for upload, start_time in self._start_times.items():
             if start_time > latest_start_time:
                 break
             if protected_bytes <= 0:
-                self._release_upload(timeout)
-                timeout.reschedule(0)
+                self.release_upload(upload)
+                self._on_eviction(upload, BufferFullError())
                 return
-            protected_bytes -= self._sizes[timeout]
+            protected_bytes -= self._sizes[upload]
         raise BufferFullError
-
-    def _release_upload(self, timeout: asyncio.Timeout) -> None:
-        self._start_times.pop(timeout, None)
-        self._total_bytes -= self._sizes.pop(timeout, 0)

@@ -25,6 +25,14 @@ class SharedRead(Generic[ValueT]):
             self._task.add_done_callback(self._discard_failure)
         return await asyncio.shield(self._task)
 
+    def get_cached(self, maximum_age_seconds: float) -> ValueT | None:
+        """Like `read`, but return None instead of waiting."""
+        task = self._task
+        if task is None or self._start_time < time.monotonic() - maximum_age_seconds:
+            return None
+        has_result = task.done() and not task.cancelled() and task.exception() is None
+        return task.result() if has_result else None
+
     def record_read(self, value: ValueT, start_time: float) -> None:
         """Adopt the result of another read, which began at the monotonic `start_time`."""
         if start_time > self._start_time and (self._task is None or self._task.done()):
