@@ -3,6 +3,7 @@
 Buffer = bytes | bytearray | memoryview
 
 _VARINT_BITS = 63
+_LATER_SHIFTS = tuple(range(7, _VARINT_BITS, 7))
 
 
 class CodecError(ValueError):
@@ -23,6 +24,22 @@ def encode_varint(value: int) -> bytes:
     return bytes(output)
 
 
+def read_varint(data: Buffer, offset: int) -> tuple[int, int]:
+    """Return the integer at `offset`, and the offset after it."""
+    try:
+        if (byte := data[offset]) < 0x80:
+            return byte, offset + 1
+        value, index = byte & 0x7F, offset
+        for shift in _LATER_SHIFTS:
+            index += 1
+            if (byte := data[index]) < 0x80:
+                return value | byte << shift, index + 1
+            value |= (byte & 0x7F) << shift
+    except IndexError:
+        raise CodecError(f"the varint at byte {offset} is truncated") from None
+    raise CodecError(f"the varint at byte {offset} exceeds {_VARINT_BITS} bits")
+
+
 class ByteReader:
     """Reads fields in order, and checks each against the length of `data`."""
 
@@ -33,19 +50,8 @@ class ByteReader:
         self.offset = 0
 
     def read_varint(self) -> int:
-        data, offset = self.data, self.offset
-        value = shift = 0
-        try:
-            while (byte := data[offset]) >= 0x80:
-                value |= (byte & 0x7F) << shift
-                offset += 1
-                shift += 7
-                if shift == _VARINT_BITS:
-                    raise CodecError(f"the varint at byte {self.offset} exceeds {shift} bits")
-        except IndexError:
-            raise CodecError(f"the varint at byte {self.offset} is truncated") from None
-        self.offset = offset + 1
-        return value | byte << shift
+        value, self.offset = read_varint(self.data, self.offset)
+        return value
 
     def skip_bytes(self, length: int) -> int:
         """Return the offset of the next `length` bytes."""
