@@ -50,8 +50,8 @@ def clock(monkeypatch):
     return clock
 
 
-# At 200 requests/s, batches of 64 fill before the maximum delay.
-@pytest.mark.parametrize(("request_rate", "expected_batch_count"), [(15, 281), (200, 315)])
+# At 600 requests/s, batches fill before the maximum delay.
+@pytest.mark.parametrize(("request_rate", "expected_batch_count"), [(15, 281), (600, 315)])
 def test_independent_arrivals_share_few_batches_within_the_maximum_delay(
     clock, request_rate, expected_batch_count
 ):
@@ -94,4 +94,4 @@ def test_delay_is_short_only_while_requests_arrive_quickly(clock):
             pacer.record_arrival(is_overlapping=True)
         return pacer.choose_delay(50, age_seconds=0.2) > 0
 
-    assert list(map(is_delayed_at_rate, (100, 1000, 100))) == [True, False, True]
+    assert list(map(is_delayed_at_rate, (100, 3000, 100))) == [True, False, True]

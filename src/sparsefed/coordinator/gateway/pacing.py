@@ -11,7 +11,7 @@ MAXIMUM_DELAY_SECONDS = 0.45
 
 _MAXIMUM_ROUND_SHARE = 0.05
 # A larger batch saves little, so the delay is at most this many mean gaps between arrivals.
-_TARGET_BATCH_SIZE = 64
+_TARGET_BATCH_SIZE = 192
 # Arrivals have stopped after this many mean gaps without one, within the two limits.
 _IDLE_GAP_COUNT = 16
 _MINIMUM_IDLE_SECONDS = 0.04
