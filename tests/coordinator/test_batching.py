@@ -50,8 +50,8 @@ def clock(monkeypatch):
     return clock
 
 
-# At 600 requests/s, batches fill before the maximum delay.
-@pytest.mark.parametrize(("request_rate", "expected_batch_count"), [(15, 281), (600, 315)])
+# At 500 requests/s, batches fill before the maximum delay.
+@pytest.mark.parametrize(("request_rate", "expected_batch_count"), [(15, 281), (500, 270)])
 def test_independent_arrivals_share_few_batches_within_the_maximum_delay(
     clock, request_rate, expected_batch_count
 ):
