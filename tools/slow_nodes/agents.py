@@ -110,7 +110,7 @@ class _Device(Observer):
         agent.credential = credential
         agent.storage.delete(SCHEDULE_FILE_NAME)
         write_first_meter(agent.storage, credential)
-        self._transport = Transport(credential.addresses, self._context)
+        self._transport = Transport(credential.addresses, self._context, is_hedging=True)
         self._runner = Runner(agent, self._transport, self)
         self._steps = self._runner.run()
         self._next_uptime = next(self._steps)

@@ -12,7 +12,7 @@ Wrong clocks on the nodes can end a day early. The uptime is exact until a reboo
 import functools
 import math
 from collections.abc import Callable, Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -155,7 +155,7 @@ class WireMeter:
                 earliest_end = max(self._state.earliest_end_uptime - uncounted_seconds, 0.0)
         self._state = replace(self._state, earliest_end_uptime=earliest_end)
         self._get_uptime: Callable[[], float] = lambda: get_uptime() + boot_offset
-        self._reserved_bytes = 0
+        self._reserved_bytes = self._separate_bytes = 0
         # A reboot hides an unknown time, so only a reply in this boot can date bytes.
         self._is_synchronized = False
         if stored_state is None:
@@ -242,6 +242,20 @@ class WireMeter:
         if min(covered_bytes + margin_bytes // 2, available_bytes) > self._reserved_bytes:
             self._save_reservation(min(covered_bytes + margin_bytes, available_bytes))
 
+    @contextmanager
+    def reserve_separately(self, size: int) -> Iterator[None]:
+        """Keep `size` bytes of one connection reserved, while another one uses the meter.
+
+        Afterwards they are part of the ordinary reservation.
+        """
+        self._separate_bytes = size
+        try:
+            self.save()
+            yield
+            self._reserved_bytes += size
+        finally:
+            self._separate_bytes = 0
+
     def commit_bytes(self, size: int, reserved_bytes: int = 0) -> None:
         """Replace the reservation with `size` spent bytes and a new one of `reserved_bytes`."""
         self._state = self._add_usage(size, 0.0)
@@ -299,10 +313,11 @@ class WireMeter:
 
     def _save_reservation(self, size: int) -> None:
         # Reserved bytes are dated at this save, so the time in which they can move must not count.
-        seconds, boot_id = _RESERVATION_SECONDS if size else 0, _read_boot_id()
+        total_bytes = size + self._separate_bytes
+        seconds, boot_id = _RESERVATION_SECONDS if total_bytes else 0, _read_boot_id()
         host_uptime = self._get_host_uptime() + seconds
         idle_since = _BootTime(boot_id, host_uptime, seconds) if boot_id else None
-        state = self._add_usage(size, _RESERVATION_SECONDS)
+        state = self._add_usage(total_bytes, _RESERVATION_SECONDS)
         self._write_state(replace(state, idle_since=idle_since))
         self._reserved_bytes = size
 
@@ -343,6 +358,7 @@ class WireMeter:
         if self._is_recovery_due(uptime):
             grant_count = math.floor(uptime / self._get_grant_seconds())
             held_bytes = max(held_bytes - grant_count * _RECOVERY_EXCHANGE_BYTES, 0)
+        held_bytes += self._separate_bytes
         return self.daily_bytes - held_bytes - self._state.count_spent_bytes(uptime)
 
     def _get_grant_seconds(self) -> float:

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import select
 import socket
 import struct
 import time
@@ -72,6 +73,13 @@ class Timeouts(NamedTuple):
     maximum_seconds: float
 
 
+class Hedge(NamedTuple):
+    """`start` is called once, if the socket's next wait for a response lasts `delay_seconds`."""
+
+    delay_seconds: float
+    start: Callable[[], None]
+
+
 class _Counters(NamedTuple):
     """Fields of `struct tcp_info` in linux/tcp.h."""
 
@@ -105,6 +113,10 @@ def estimate_wire_bytes(
 
 def _count_segments(size: int, segment_bytes: int) -> int:
     return -(-size // segment_bytes)
+
+
+def _bound_round_trip_seconds(counters: _Counters) -> float:
+    return (counters.rtt + 4 * counters.rttvar) / 1e6
 
 
 class MeteredSocket:
@@ -143,6 +155,10 @@ class MeteredSocket:
         self._response_start = self._largest_response_bytes = self._earlier_segment_count = 0
         self._response_end: int | None = 0
         self._largest_window_bytes = 0
+        self.hedge: Hedge | None = None
+        self.check_original: Callable[[], None] | None = None
+        """If this connection is a hedge: called at each poll, and may raise to end the wait."""
+        self._is_connecting = True
 
     @property
     def _slack_bytes(self) -> int:
@@ -174,11 +190,55 @@ class MeteredSocket:
             self._socket.setsockopt(level, option, value)
         # A reset is one packet instead of three, and the kernel sends nothing after it.
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
-        self._socket.settimeout(min(self.timeouts.minimum_seconds, _CONNECT_TIMEOUT_SECONDS))
-        self._socket.connect(address)
+        self._wait_for_connection(address)
         self.is_gateway = is_gateway_window(self._read_counters().snd_wnd)
         self._socket.settimeout(_POLL_SECONDS)
         self.start_request()
+
+    def _wait_for_connection(self, address: Any) -> None:
+        seconds = min(self.timeouts.minimum_seconds, _CONNECT_TIMEOUT_SECONDS)
+        if self.hedge is None and self.check_original is None:
+            self._socket.settimeout(seconds)
+            self._socket.connect(address)
+        else:
+            self._socket.setblocking(False)
+            with suppress(BlockingIOError):
+                self._socket.connect(address)
+            poll_count = 0
+            while not self.has_answered(_POLL_SECONDS):
+                if (poll_count := poll_count + 1) * _POLL_SECONDS >= seconds:
+                    raise TimeoutError("timed out")
+                self._run_hedge(poll_count * _POLL_SECONDS, 0.0)
+            if code := self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+                raise OSError(code, os.strerror(code))
+        self._is_connecting = False
+
+    def has_answered(self, timeout_seconds: float = 0.0) -> bool:
+        """Return whether the peer has accepted the connection, has sent data, or has failed."""
+        poller = select.poll()
+        poller.register(self._socket, select.POLLOUT if self._is_connecting else select.POLLIN)
+        return bool(poller.poll(1000 * timeout_seconds))
+
+    def wait_for_response(self, hedge: Hedge | None) -> None:
+        def poll_response(timeout_seconds: float) -> None:
+            if not self.has_answered(timeout_seconds):
+                raise TimeoutError
+
+        self.hedge = hedge
+        self._wait_for(poll_response, _POLL_SECONDS, 0)
+        self.hedge = None
+
+    def bound_unread_bytes(self) -> int:
+        """Return the uncommitted wire bytes, with all that can follow while nothing is read."""
+        size = self._count_wire_bytes(self._read_counters()) - self._committed_bytes
+        return size + self._estimate_stray_bytes(self._buffer_bytes) + self._slack_bytes
+
+    def _run_hedge(self, silent_seconds: float, minimum_seconds: float) -> None:
+        if self.check_original:
+            self.check_original()
+        if (hedge := self.hedge) and silent_seconds >= max(hedge.delay_seconds, minimum_seconds):
+            self.hedge = None
+            hedge.start()
 
     def _compute_affordable_buffer_bytes(self) -> int:
         """Return the receive buffer that a peer can fill within what is left of the budget."""
@@ -397,6 +457,7 @@ class MeteredSocket:
                 timeout_seconds = self._compute_timeout_seconds(counters)
             if idle_poll_count * _POLL_SECONDS >= timeout_seconds:
                 raise TimeoutError(f"the gateway was silent for {timeout_seconds:.3g} s")
+            self._run_hedge(idle_poll_count * _POLL_SECONDS, _bound_round_trip_seconds(counters))
             self._reserve_bytes(counters, outgoing_bytes)
             try:
                 return operation(argument)
@@ -405,10 +466,9 @@ class MeteredSocket:
 
     def _compute_timeout_seconds(self, counters: _Counters) -> float:
         """A slow link has long round trips and old requests, so it gets a long timeout."""
-        retransmission_seconds = (counters.rtt + 4 * counters.rttvar) / 1e6
         seconds = max(
             self.timeouts.minimum_seconds,
-            _RETRANSMISSION_TIMEOUT_COUNT * retransmission_seconds,
+            _RETRANSMISSION_TIMEOUT_COUNT * _bound_round_trip_seconds(counters),
             _REQUEST_AGE_FACTOR * (self._host.get_uptime() - self._request_uptime),
         )
         return min(seconds, self.timeouts.maximum_seconds)

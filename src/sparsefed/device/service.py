@@ -102,7 +102,7 @@ def run_agent(
     """
     host = host or Host()
     context = create_ssl_context(agent.credential.authority_certificate)
-    transport = Transport(agent.credential.addresses, context, proxy=proxy)
+    transport = Transport(agent.credential.addresses, context, proxy=proxy, is_hedging=True)
 
     storage = agent.storage if isinstance(agent.storage, DirectoryStorage) else None
     if storage:

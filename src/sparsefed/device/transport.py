@@ -3,14 +3,16 @@
 import socket
 import ssl
 from collections.abc import Callable, Sequence
-from contextlib import suppress
+from contextlib import ExitStack, suppress
+from functools import partial
 from http import HTTPStatus
 from typing import Any
 
 from sparsefed.device.host import Host
 from sparsefed.device.http_response import Response
 from sparsefed.device.meter import BudgetExhaustedError, WireMeter
-from sparsefed.device.metered_socket import MeteredSocket, Timeouts, estimate_wire_bytes
+from sparsefed.device.metered_socket import Hedge, MeteredSocket, Timeouts, estimate_wire_bytes
+from sparsefed.device.routing.hedging import HedgePolicy
 from sparsefed.device.routing.proxy import TUNNEL_WIRE_BYTES, Proxy
 from sparsefed.device.routing.router import Router
 from sparsefed.errors import InputError
@@ -45,6 +47,10 @@ _MAXIMUM_TIMEOUT_GROWTH_COUNT = 3
 # A cluster with this many further addresses can serve while a second node is dead too.
 _SPARE_ADDRESS_COUNT = 3
 _SPARE_HANDSHAKE_SECONDS = 0.5
+# A hedge needs this multiple of what the first connection can still cost, so that training goes on.
+_HEDGE_RESERVE_FACTOR = 4
+# The first connection's own retransmissions, beyond which a hedge ends.
+_HEDGE_HEADROOM_BYTES = 16_384
 _STATUS_HINTS: dict[int, str] = {
     HTTPStatus.UNAUTHORIZED: ": the cluster refuses this credential; enroll or provision it",
     RENEWAL_REQUIRED_STATUS: ": the credential was rotated, and the agent renews it next",
@@ -61,6 +67,10 @@ class StatusError(Exception):
         self.status = status
         self.retry_seconds = retry_seconds
         self.is_node_isolated = status == HTTPStatus.SERVICE_UNAVAILABLE and not retry_seconds
+
+
+class _HedgeAnsweredError(Exception):
+    """Ends the wait on the first connection, which the hedge has replaced."""
 
 
 class _GatewayContext(ssl.SSLContext):
@@ -142,7 +152,7 @@ class _TlsStream:
 
 
 class Transport:
-    """At most one connection to one of the gateways.
+    """One connection to one of the gateways. With `is_hedging`, a second one may race it.
 
     `get_header` returns extra header lines for the next request, each with its line ending.
     `timeout_seconds` is the longest real time for which a gateway may be silent. The timeout starts
@@ -157,6 +167,7 @@ class Transport:
         get_header: Callable[[], bytes] = bytes,
         timeout_seconds: float = 30.0,
         proxy: Proxy | None = None,
+        is_hedging: bool = False,
     ) -> None:
         self.router = Router(addresses)
         self.tunnel_bytes = TUNNEL_WIRE_BYTES if proxy else 0
@@ -172,6 +183,10 @@ class Transport:
         self._is_gateway = proxy is None
         self._socket: MeteredSocket | None = None
         self._stream: _TlsStream | None = None
+        self._has_response = False
+        self._is_hedging = is_hedging and proxy is None
+        self._hedge_policy = HedgePolicy()
+        self._check_original: Callable[[], None] | None = None
 
     def is_connected(self) -> bool:
         """Return whether the next request can use the current connection."""
@@ -227,6 +242,15 @@ class Transport:
     def connect(self, meter: WireMeter, wire_bytes: int, host: Host) -> None:
         """Open a new connection if `wire_bytes` fit. `host` is polled before each blocking step."""
         self.close()
+        self._meter, self._host, start = meter, host, host.get_uptime()
+        self._has_response = False
+        open_connection = partial(self._open_connection, wire_bytes)
+        with suppress(_HedgeAnsweredError):
+            open_connection(self._create_hedge(open_connection, needs_commit=False))
+        self._hedge_policy.handshake_seconds = host.get_uptime() - start
+
+    def _open_connection(self, wire_bytes: int, hedge: Hedge | None = None) -> None:
+        meter, host = self._meter, self._host
         wire_bytes += self.tunnel_bytes
         meter.require_bytes(wire_bytes)
         gateway = self.router.select_endpoint(host.get_uptime())
@@ -245,7 +269,10 @@ class Transport:
             except OSError:
                 raw_socket.close()
                 raise
+            self._socket.hedge = hedge
+            self._socket.check_original = self._check_original
             self._socket.connect(address, wire_bytes)
+            hedge = self._socket.hedge
             self._is_gateway = self._socket.is_gateway
             if self._socket.fits_budget():
                 break
@@ -266,7 +293,63 @@ class Transport:
                 "TLS nor filter by its server name, which is absent or not a host name"
             ) from error
         self._socket.widen_window()
-        self._socket.timeouts = self._timeouts
+        self._socket.timeouts, self._socket.hedge = self._timeouts, None
+
+    def _create_hedge(self, repeat_wait: Callable[[], None], needs_commit: bool) -> Hedge | None:
+        """After a failure, the timeouts and the backoff decide instead."""
+        uptime, policy, router = self._host.get_uptime(), self._hedge_policy, self.router
+        if not self._is_hedging or router.failure_count or router.count_alternatives(uptime) < 2:
+            return None
+        if not policy.can_hedge(self._meter.daily_bytes, uptime):
+            return None
+        return Hedge(policy.compute_delay_seconds(needs_commit), partial(self._race, repeat_wait))
+
+    def _race(self, repeat_wait: Callable[[], None]) -> None:
+        """Call `repeat_wait` for another gateway, until it returns or the current one answers.
+
+        In the first case, make its connection the current one, and raise _HedgeAnsweredError.
+        """
+        meter, original, uptime = self._meter, self._socket, self._host.get_uptime()
+        assert original is not None
+        size = original.bound_unread_bytes() + _HEDGE_HEADROOM_BYTES
+        if _HEDGE_RESERVE_FACTOR * size > meter.get_remaining_bytes():
+            return
+
+        def check_original() -> None:
+            if original.has_answered() or original.bound_unread_bytes() > size:
+                raise InterruptedError
+
+        self._hedge_policy.record_hedge(meter.daily_bytes, uptime)
+        state, route = (original, self._stream, self._is_gateway), self.router.avoid_route(uptime)
+        with meter.reserve_separately(size):
+            self._socket, self._stream, self._check_original = None, None, check_original
+            try:
+                repeat_wait()
+            except BaseException as error:
+                second, (self._socket, self._stream, self._is_gateway) = self._socket, state
+                if not isinstance(error, InterruptedError):
+                    self.router.avoid_route(uptime)
+                self.router.restore_route(route)
+                if second is not None:
+                    second.close(TimeoutError())
+                if not isinstance(error, OSError | BudgetExhaustedError):
+                    raise
+                return
+            finally:
+                self._check_original = None
+        self._drop_original(original)
+        raise _HedgeAnsweredError
+
+    def _drop_original(self, original: MeteredSocket) -> None:
+        assert self._socket is not None
+        self._socket.check_original = None
+        with ExitStack() as stack:
+            try:
+                stack.enter_context(
+                    self._meter.reserve_separately(self._socket.bound_unread_bytes())
+                )
+            finally:
+                original.close(TimeoutError())
 
     def get_channel_binding(self) -> bytes:
         """Return a value that only the two ends of the current connection share."""
@@ -277,17 +360,32 @@ class Transport:
         """Send a request and return its response, of which the caller must read the whole body.
 
         A large `payload` waits for an interim response, so that a failed node does not get it.
+        An upload is idempotent, so it may also be sent to a second gateway.
         """
+        is_deferred, start = len(payload) >= _MINIMUM_DEFERRED_BYTES, self._host.get_uptime()
+        size = len(message) + len(payload)
+        head = b"POST / HTTP/1.1\r\nHost:s\r\nContent-Length:%d\r\n%b" % (size, self._get_header())
+        head += b"Expect:100-continue\r\n\r\n" if is_deferred else b"\r\n"
+
+        def send_request(hedge: Hedge | None = None) -> None:
+            assert self._socket is not None
+            assert self._stream is not None
+            self._socket.start_request()
+            self._stream.write(head + message + (b"" if is_deferred else payload), response_bytes)
+            if hedge or self._check_original:
+                self._socket.wait_for_response(hedge)
+
+        def repeat_request() -> None:
+            segment_bytes = compute_segment_bytes(self._meter.daily_bytes)
+            self._open_connection(CHECK_IN_WIRE_BYTES + estimate_wire_bytes(size, segment_bytes))
+            send_request()
+
+        is_hedged = bool(payload) and self._has_response
+        with suppress(_HedgeAnsweredError):
+            send_request(self._create_hedge(repeat_request, not is_deferred) if is_hedged else None)
         metered_socket, stream = self._socket, self._stream
         assert metered_socket is not None
         assert stream is not None
-        size = len(message) + len(payload)
-        head = b"POST / HTTP/1.1\r\nHost:s\r\nContent-Length:%d\r\n%b" % (size, self._get_header())
-        metered_socket.start_request()
-        if is_deferred := len(payload) >= _MINIMUM_DEFERRED_BYTES:
-            stream.write(head + b"Expect:100-continue\r\n\r\n" + message, response_bytes)
-        else:
-            stream.write(head + b"\r\n" + message + payload, response_bytes)
 
         def handle_interim(head_bytes: int) -> None:
             nonlocal is_deferred
@@ -298,6 +396,8 @@ class Transport:
                 metered_socket.skip_interim_response(_bound_ciphertext_bytes(head_bytes))
 
         response = Response(stream.read, handle_interim)
+        self._hedge_policy.response_seconds = self._host.get_uptime() - start
+        self._has_response = True
         metered_socket.limit_response(_bound_ciphertext_bytes(response.total_bytes))
         if response.status != HTTPStatus.OK:
             raise StatusError(response.status, response.retry_seconds)

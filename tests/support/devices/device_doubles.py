@@ -217,6 +217,7 @@ class VirtualDevice:
         self.credential = credential
         self.response_loss, self._timeout_seconds = response_loss, timeout_seconds
         self.receive_limit = self.proxy = None
+        self.is_hedging = False
         self.generator = random.Random(credential.device_number)
         self.daily_wire_bytes = collections.Counter()
         self.host = ManualHost(coordinator.time)
@@ -239,6 +240,7 @@ class VirtualDevice:
             self.create_socket,
             timeout_seconds=self._timeout_seconds,
             proxy=self.proxy,
+            is_hedging=self.is_hedging,
         )
         seed = self.generator.getrandbits(32)
         self.runner = Runner(self.agent, transport, self.trainer, self.host, seed)

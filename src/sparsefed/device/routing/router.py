@@ -18,6 +18,11 @@ class SocketAddress(NamedTuple):
     address: Any
 
 
+class Route(NamedTuple):
+    endpoint: Endpoint | None
+    socket_address: SocketAddress | None
+
+
 class Router:
     """A device returns to its own first choice after a failure, so the load spreads out again."""
 
@@ -109,10 +114,19 @@ class Router:
 
     def record_failure(self, uptime: float) -> None:
         self.failure_count += 1
+        self.avoid_route(uptime)
+
+    def restore_route(self, route: Route) -> None:
+        """Make an earlier connection the current one again."""
+        self.endpoint, self._socket_address = route
+
+    def avoid_route(self, uptime: float) -> Route:
+        """Make the next connection prefer other addresses than the current one's. Return those."""
         if self.endpoint is not None:
             self._endpoints.record_failure(self.endpoint, uptime)
         if self._socket_address is not None:
             self._socket_addresses.record_failure(self._socket_address, uptime)
+        return Route(self.endpoint, self._socket_address)
 
     def _needs_lookup(self, endpoint: Endpoint) -> bool:
         return all(map(self._socket_addresses.has_failed, self._resolved.get(endpoint, ())))
