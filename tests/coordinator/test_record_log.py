@@ -31,6 +31,7 @@ from sparsefed.storage.blob_directory import BlobDirectory
 from sparsefed.storage.metadata import CorruptMetadataError, FailoverError, MetadataUnavailableError
 from sparsefed.storage.sqlite_store import SqliteStore
 from sparsefed.storage.store_wrapper import StoreWrapper
+from tests.support.admission_calls import submit_message
 from tests.support.coordinator_harness import CoordinatorHarness
 
 LONG_SITE = "s" * 3000  # A batch with this record needs a blob.
@@ -88,11 +89,16 @@ async def delete_garbage(harness):
     BlobDirectory(harness.context.cache_directory.with_name("blobs")).delete_garbage(watermarks)
 
 
+async def upload_through(context, device, header, payload):
+    reply, _ = await submit_message(Admission(context), device.sender, header, payload)
+    return reply
+
+
 async def upload_twice(harness, device):
     """Commit two segments with the same update, of which the second loses its comparison."""
     update, other = await device.train(), create_node(harness)
     other.metadata.before[0] = lambda: device.upload(*update)
-    reply = await Admission(other).handle_upload(device.sender, *update)
+    reply = await upload_through(other, device, *update)
     assert reply.verdict == Verdict.ACKNOWLEDGED
     assert len(await harness.context.model.list_batch_ids(2**62)) >= 2
 
@@ -121,7 +127,7 @@ async def test_update_that_lost_against_its_refusal_is_not_acknowledged(harness)
             pass
 
     other.metadata.before[0] = query_until_refused
-    reply = await Admission(other).handle_upload(device.sender, header, payload)
+    reply = await upload_through(other, device, header, payload)
 
     assert (reply.verdict, reply.verdict_reason) == (Verdict.REFUSED, Reason.TOO_MANY_REPEATS)
     assert len(await harness.context.model.list_batch_ids(2**62)) == 1
@@ -141,7 +147,7 @@ async def test_seal_beside_a_commit_that_no_table_has_applied(
     update = await device.train()
     getattr(other.metadata, moment)[0] = harness.advance_time
 
-    assert (await Admission(other).handle_upload(device.sender, *update)).verdict == verdict
+    assert (await upload_through(other, device, *update)).verdict == verdict
     assert await read_update_count(harness, 1) == update_count
 
 
@@ -170,7 +176,47 @@ async def test_delayed_commit_reaches_every_table(harness, page_count):
     assert writer.metadata.count == (1 if page_count == 1 else 2)
 
 
+async def test_late_entry_of_the_previous_page_survives_a_trim(harness):
+    writer = create_node(harness)
+    await fill_pages(harness.context, 3)
+
+    async def advance_log():
+        await fill_pages(harness.context, 1)
+        for _ in range(2):
+            await write_checkpoint(harness.context)
+
+    writer.metadata.before[0] = advance_log
+    assert await commit_change(writer, 1, site="Oslo") is True
+
+    checkpoint = await log_pages.read_checkpoint(writer.metadata)
+    position = writer.log.table.get_position()
+    assert position.page == checkpoint.previous_position.page - 1
+    assert await log_pages.read_tail(writer.metadata, position) is not None
+
+
+async def test_device_that_never_stops_writing_can_be_revoked(harness, monkeypatch):
+    monkeypatch.setattr("sparsefed.coordinator.devices.log._CLAIM_WAIT_SECONDS", 600)
+    operator = create_node(harness)
+
+    async def revoke_device():
+        device = await prepare_change(operator, 0, revoked=True)
+        transaction = Transaction(puts={"cluster/marker": b""})
+        return await operator.devices.write_records([device], transaction)
+
+    operator.metadata.before[0] = lambda: commit_change(harness.context, 0, site="Oslo")
+    assert not await revoke_device()
+    gateway, is_waiting = create_node(harness), asyncio.Event()
+    wait_for_claim = gateway.log._wait_for_claim
+    gateway.log._wait_for_claim = lambda *arguments: is_waiting.set() or wait_for_claim(*arguments)
+    write = asyncio.create_task(commit_change(gateway, 0, site="Lima"))
+    await is_waiting.wait()
+
+    assert await revoke_device()
+    assert await write is False
+
+
 async def test_concurrent_writers_lose_no_increment(harness, monkeypatch):
+    monkeypatch.setattr("sparsefed.coordinator.devices.log._CLAIM_WAIT_SECONDS", 0)
     monkeypatch.setattr(log_pages, "_READ_LIMIT", 5 * PAGE_ENTRY_COUNT)
     nodes, counts = [create_node(harness) for _ in range(3)], [0, 0, 0]
     # These two share the table of the first, like the processes of a node.
@@ -315,11 +361,11 @@ async def test_checkpoints_bound_the_keys_and_blobs_of_the_log(harness, monkeypa
         await write_checkpoint(context)
         await delete_garbage(harness)
 
-    assert len(await context.metadata.read_range("log/", "log0")) < 5 * PAGE_ENTRY_COUNT
+    assert len(await context.metadata.read_range("log/", "log0")) < 6 * PAGE_ENTRY_COUNT
     _, pointers = await list_live_log_blobs(context.metadata)
     stored_keys = BlobDirectory(blobs).list_keys()
     assert {pointer.key for pointer in pointers} <= stored_keys
-    assert len(stored_keys) < 6 * PAGE_ENTRY_COUNT
+    assert len(stored_keys) < 7 * PAGE_ENTRY_COUNT
 
 
 async def test_unreadable_batch_is_never_skipped(harness):

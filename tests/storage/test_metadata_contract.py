@@ -16,6 +16,7 @@ from sparsefed.storage.metadata import (
     Entry,
     FailoverError,
     MetadataUnavailableError,
+    RangeRequest,
     get_key_range,
     get_prefix_end,
     scan_prefix,
@@ -61,6 +62,20 @@ def store(stores):
 
 async def list_keys(store):
     return [entry.key for entry in await store.read_range(*TEST_RANGE)]
+
+
+async def test_attached_range_is_from_the_same_revision(store):
+    request, is_etcd = RangeRequest("test/b", "test1", 2), isinstance(store, EtcdStore)
+    await store.transact({}, {"test/a": b"a", "test/c": b"c", "test/d": b"d"})
+
+    revision, entries = await store.transact_with_range({"test/b": 0}, {"test/b": b"b"}, request)
+
+    expected = await store.read_range(*request)
+    assert expected[0] == Entry("test/b", b"b", revision)
+    assert entries == (expected if is_etcd else None)
+    keys = ["test/a", "test/x"]
+    assert await store.read_with_range(keys, request) == (await store.read(keys), entries)
+    assert await store.transact_with_range({"test/b": 0}, {"test/b": b""}, request) == (None, None)
 
 
 async def test_read_returns_entries_in_request_order(store):

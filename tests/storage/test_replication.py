@@ -14,6 +14,7 @@ from sparsefed.storage.blob_directory import BlobDirectory, LocalBlobStore
 from sparsefed.storage.blob_nodes import LocalBlobNode, RemoteBlobNode
 from sparsefed.storage.blob_transport import BlobClient, serve_requests
 from sparsefed.storage.blobs import (
+    MEMBERSHIP_KEY,
     BlobPointer,
     BlobUnavailableError,
     Replica,
@@ -104,6 +105,27 @@ def get_replica_names(pointer):
 
 def corrupt_blob(directory, pointer):
     directory.get_path(pointer.key).write_bytes(b"\xff" + DATA[1:])
+
+
+@pytest.mark.parametrize("is_cache_current", [True, False])
+async def test_each_write_reads_or_compares_the_membership(
+    start_servers, monkeypatch, is_cache_current
+):
+    monkeypatch.setattr("sparsefed.storage.replication._PLACEMENT_READ_INTERVAL_SECONDS", 600)
+    writer, *_ = await start_servers(3)
+    nodes = writer.remote_nodes | {writer.name: writer.local_node}
+    current = Placement(nodes, 1, voter_names=frozenset(nodes), revision=8)
+    cached = current if is_cache_current else Placement(nodes, 0, revision=7)
+    read_placement = AsyncMock(return_value=current)
+    store = ReplicatedBlobStore(writer.name, writer.local_node, lambda: cached, read_placement)
+
+    pointers = [await store.write("segment", version, DATA) for version in range(2)]
+
+    assert [len(pointer.replicas) for pointer in pointers] == [2, 2]
+    compared = [pointer.get_comparisons().get(MEMBERSHIP_KEY) for pointer in pointers]
+    assert (read_placement.await_count, compared) == (
+        (1, [None, 8]) if is_cache_current else (2, [None, None])
+    )
 
 
 @pytest.mark.parametrize(("count", "tolerated_loss_count"), [(3, 1), (5, 2), (9, 1)])

@@ -9,6 +9,9 @@ import xxhash
 MAXIMUM_BLOB_BYTES = 2**32 - 1
 """The longest byte string of MessagePack, in which a backup holds a blob."""
 
+MEMBERSHIP_KEY = "cluster/membership"
+"""Holds the JSON of `cluster.node.membership.Membership`."""
+
 BlobData = bytes | bytearray | memoryview
 
 
@@ -35,14 +38,19 @@ class BlobPointer(msgspec.Struct, frozen=True, array_like=True):
     replicas: tuple[Replica, ...] = ()
     writer_name: str = ""
     """Determines the nodes that keep the blob."""
+    membership_revision: int = 0
+    """Of the membership in which `replicas` are a quorum. 0 if the writer has read it itself."""
 
     def get_comparisons(self) -> dict[str, int]:
         """Return the comparisons that the transaction which stores this pointer must include.
 
-        They fail once a replica's node has restarted, because its disk may have been replaced.
-        The blob must then be written again.
+        They fail once a replica's node has restarted, because its disk may have been replaced,
+        or once the membership has changed. The blob must then be written again.
         """
-        return {get_incarnation_key(copy.node_name): copy.incarnation for copy in self.replicas}
+        comparisons = {MEMBERSHIP_KEY: self.membership_revision} if self.membership_revision else {}
+        for replica in self.replicas:
+            comparisons[get_incarnation_key(replica.node_name)] = replica.incarnation
+        return comparisons
 
 
 class BlobStore(Protocol):

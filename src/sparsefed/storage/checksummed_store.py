@@ -37,6 +37,10 @@ def add_checksum(key: bytes, content: bytes) -> bytes:
     return MAGIC + _compute_checksum(key, content) + content
 
 
+def add_checksums(contents: Mapping[str, bytes]) -> dict[str, bytes]:
+    return {key: add_checksum(key.encode(), content) for key, content in contents.items()}
+
+
 def get_content(key: bytes, value: bytes) -> bytes | None:
     """Return the content of a stored `value`, or None unless its header is right."""
     content = value[_HEADER_BYTES:]
@@ -87,7 +91,7 @@ class ChecksummedStore(StoreWrapper):
         async with self._use_backend() as backend:
             return await backend.transact(
                 comparisons,
-                {key: add_checksum(key.encode(), content) for key, content in puts.items()},
+                add_checksums(puts),
                 [(max(start, _FIRST_PUBLIC_KEY), end) for start, end in delete_ranges],
             )
 

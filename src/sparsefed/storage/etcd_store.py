@@ -12,7 +12,7 @@ from typing import Any
 
 from aetcd.rpc import rpc_pb2
 
-from sparsefed.storage.checksummed_store import ChecksummedStore
+from sparsefed.storage.checksummed_store import ChecksummedStore, add_checksums
 from sparsefed.storage.etcd_client import PROBE_REQUEST, READ_TIMEOUT_SECONDS, Answer, EtcdClient
 from sparsefed.storage.etcd_copies import Headers
 from sparsefed.storage.etcd_deletions import DELETED_RANGES_KEY, encode_deleted_ranges
@@ -23,7 +23,9 @@ from sparsefed.storage.metadata import (
     Entry,
     FailoverError,
     KeyRange,
+    MetadataStore,
     MetadataUnavailableError,
+    RangeRequest,
     check_operation_count,
     check_transaction,
 )
@@ -47,8 +49,24 @@ class EtcdStore(ChecksummedStore):
         backend = EtcdBackend(client, accepts_copies)
         super().__init__(backend, "the database of several etcd members")
 
+    async def read_with_range(
+        self, keys: Sequence[str], request: RangeRequest
+    ) -> tuple[list[Entry | None], list[Entry] | None]:
+        async with self._use_backend() as backend:
+            entries, in_range = await backend.read_with_range(keys, request)
+            verified = [entry and self._verify_entry(entry) for entry in entries]
+            return verified, in_range and list(map(self._verify_entry, in_range))
 
-class EtcdBackend:
+    async def transact_with_range(
+        self, comparisons: Mapping[str, int], puts: Mapping[str, bytes], request: RangeRequest
+    ) -> tuple[int | None, list[Entry] | None]:
+        async with self._use_backend() as backend:
+            values = add_checksums(puts)
+            revision, in_range = await backend.transact_with_range(comparisons, values, request)
+            return revision, in_range and list(map(self._verify_entry, in_range))
+
+
+class EtcdBackend(MetadataStore):
     """A `MetadataStore` without checksums, whose every result two members agree on."""
 
     def __init__(self, client: EtcdClient, accepts_copies: bool = False) -> None:
@@ -61,9 +79,16 @@ class EtcdBackend:
         return [entries[0] if entries else None for entries in ranges]
 
     async def read_range(self, start: str, end: str, limit: int = 0) -> list[Entry]:
-        key_range = rpc_pb2.RangeRequest(key=start.encode(), range_end=end.encode(), limit=limit)
-        request = rpc_pb2.TxnRequest(success=[rpc_pb2.RequestOp(request_range=key_range)])
+        request = _add_range(rpc_pb2.TxnRequest(), RangeRequest(start, end, limit))
         return (await self._read_ranges(request, RANGE_TIMEOUT_SECONDS))[0]
+
+    async def read_with_range(
+        self, keys: Sequence[str], request: RangeRequest
+    ) -> tuple[list[Entry | None], list[Entry] | None]:
+        check_operation_count(len(keys))
+        combined = _add_range(_create_read_request(keys), request)
+        *ranges, in_range = await self._read_ranges(combined, READ_TIMEOUT_SECONDS)
+        return [entries[0] if entries else None for entries in ranges], in_range
 
     async def transact(
         self,
@@ -74,16 +99,28 @@ class EtcdBackend:
         check_transaction(comparisons, puts, delete_ranges)
         if delete_ranges:
             puts = {DELETED_RANGES_KEY.decode(): encode_deleted_ranges(delete_ranges), **puts}
-        return await self._write(comparisons, puts, delete_ranges)
-
-    async def _write(
-        self,
-        comparisons: Mapping[str, int],
-        puts: Mapping[str, bytes],
-        delete_ranges: Sequence[KeyRange],
-    ) -> int | None:
         request = _create_write_request(comparisons, puts, delete_ranges)
         answer = await self._client.write_member("Txn", request)
+        return await self._confirm_write(answer, comparisons, puts)
+
+    async def transact_with_range(
+        self, comparisons: Mapping[str, int], puts: Mapping[str, bytes], request: RangeRequest
+    ) -> tuple[int | None, list[Entry] | None]:
+        check_transaction(comparisons, puts, ())
+        combined = _add_range(_create_write_request(comparisons, puts, ()), request)
+        answer = await self._client.write_member("Txn", combined)
+        if answer.response.succeeded:
+            revision, entries = answer.response.header.revision, _decode_ranges(answer)[-1]
+            # If the range has a written key, it also shows that the transaction was applied.
+            if any(item.revision == revision and item.key in puts for item in entries):
+                range_request = _add_range(rpc_pb2.TxnRequest(), request)
+                await self._confirm_answer(answer, range_request, [entries].__eq__)
+                return revision, entries
+        return await self._confirm_write(answer, comparisons, puts), None
+
+    async def _confirm_write(
+        self, answer: Answer, comparisons: Mapping[str, int], puts: Mapping[str, bytes]
+    ) -> int | None:
         revision: int = answer.response.header.revision
         has_succeeded: bool = answer.response.succeeded
         if has_succeeded and puts:
@@ -252,6 +289,13 @@ def _create_read_request(keys: Iterable[str]) -> Any:
     for key in keys:
         request.success.add().request_range.key = key.encode()
     return request
+
+
+def _add_range(transaction: Any, request: RangeRequest) -> Any:
+    operation = transaction.success.add().request_range
+    operation.key, operation.range_end = request.start.encode(), request.end.encode()
+    operation.limit = request.limit
+    return transaction
 
 
 def _create_write_request(

@@ -20,6 +20,14 @@ class Entry(NamedTuple):
     revision: int
 
 
+class RangeRequest(NamedTuple):
+    """The arguments of `read_range`."""
+
+    start: str
+    end: str
+    limit: int
+
+
 class MetadataUnavailableError(Exception):
     """The store did not answer. A transaction that raises this may still commit, even later."""
 
@@ -52,6 +60,18 @@ class MetadataStore(Protocol):
         Return the revision of the written keys, or None if a comparison failed. The transaction
         is applied at most once: it is never sent again after an unknown outcome.
         """
+
+    async def read_with_range(
+        self, keys: Sequence[str], request: RangeRequest
+    ) -> tuple[list[Entry | None], list[Entry] | None]:
+        """Like `read`. Also return the range from that snapshot, if this saves a round trip."""
+        return await self.read(keys), None
+
+    async def transact_with_range(
+        self, comparisons: Mapping[str, int], puts: Mapping[str, bytes], request: RangeRequest
+    ) -> tuple[int | None, list[Entry] | None]:
+        """Like `transact`. Also return the range after the commit, if this saves a round trip."""
+        return await self.transact(comparisons, puts, ()), None
 
     async def report_changes(
         self, key_ranges: Sequence[KeyRange], on_change: ChangeHandler

@@ -10,6 +10,8 @@ from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from sparsefed.storage.blob_nodes import BlobNode, LocalBlobNode
 from sparsefed.storage.blobs import (
     BlobData,
@@ -27,6 +29,8 @@ INLINE_DIGEST_BYTES = 2**22
 # It fetches what it missed in its next repair pass.
 MAXIMUM_LAG_SECONDS = 2.0
 MAXIMUM_LAG_BYTES = 256 * 2**20
+# At most this long, transactions fail because this node has missed a change of the membership.
+_PLACEMENT_READ_INTERVAL_SECONDS = 1.0
 
 
 @dataclass(frozen=True)
@@ -38,6 +42,8 @@ class Placement:
     leaving_names: frozenset[str] = frozenset()
     """Nodes that can be read but are not on the ring."""
     voter_names: frozenset[str] = frozenset()
+    revision: int = 0
+    """Of the membership."""
 
     def list_ring(self, writer_name: str) -> list[str]:
         """Return the ring, starting at `writer_name` or, if that node is gone, its successor."""
@@ -70,7 +76,8 @@ class Placement:
 class ReplicatedBlobStore:
     """A `BlobStore` on the nodes of `get_placement`, of which `node_name` is `local_node`.
 
-    `get_placement` may be out of date, so each write confirms its quorum with `read_placement`.
+    `get_placement` may be out of date, so a write confirms its quorum with `read_placement`. For a
+    moment after that, writes leave this to the transactions that store their pointers.
     """
 
     def __init__(
@@ -84,6 +91,7 @@ class ReplicatedBlobStore:
         self._node_name = node_name
         self._local_node = local_node
         self._get_placement = get_placement
+        self._read_revision, self._next_read_time = 0, 0.0
         # The start time and size of each unfinished write, by node, oldest first.
         self._writes: dict[str, dict[asyncio.Task[Replica], tuple[float, int]]] = defaultdict(dict)
 
@@ -92,10 +100,16 @@ class ReplicatedBlobStore:
             key = create_blob_key(kind, version, data)
         else:
             key = await asyncio.to_thread(create_blob_key, kind, version, data)
+        placement, now = self._get_placement(), time.monotonic()
+        if 0 < placement.revision == self._read_revision and now < self._next_read_time:
+            pointer = await self._write_replicas(key, data, placement)
+            return replace(pointer, membership_revision=placement.revision)
+        self._next_read_time = now + _PLACEMENT_READ_INTERVAL_SECONDS
         current_placement = asyncio.ensure_future(self._read_placement())
         try:
-            pointer = await self._write_replicas(key, data, self._get_placement())
+            pointer = await self._write_replicas(key, data, placement)
             placement = await current_placement
+            self._read_revision = placement.revision
         finally:
             current_placement.add_done_callback(discard_outcome)
             current_placement.cancel()

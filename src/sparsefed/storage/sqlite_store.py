@@ -20,6 +20,7 @@ from sparsefed.storage.metadata import (
     CorruptMetadataError,
     Entry,
     KeyRange,
+    MetadataStore,
     check_operation_count,
     check_transaction,
 )
@@ -53,7 +54,7 @@ class SqliteStore(ChecksummedStore):
         super().__init__(SqliteBackend(path), str(path), on_corruption)
 
 
-class SqliteBackend:
+class SqliteBackend(MetadataStore):
     """A `MetadataStore` without checksums that detects missing keys and lost commits."""
 
     def __init__(self, path: Path) -> None:

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from sparsefed.storage.metadata import ChangeHandler, Entry, KeyRange, MetadataStore
 
 
-class StoreWrapper:
+class StoreWrapper(MetadataStore):
     """Forwards every call except `transact`, which a subclass defines, to `metadata`."""
 
     def __init__(self, metadata: MetadataStore) -> None:

@@ -19,7 +19,13 @@ from sparsefed.cluster.config.cluster_config import ClusterConfig
 from sparsefed.cluster.config.credential_files import read_storage_key
 from sparsefed.coordinator.state.records import OPERATOR_TOKEN_KEY, SECRETS_KEY
 from sparsefed.protocol.credentials import get_authority_generation
-from sparsefed.storage.metadata import Entry, KeyRange, MetadataStore, MetadataUnavailableError
+from sparsefed.storage.metadata import (
+    Entry,
+    KeyRange,
+    MetadataStore,
+    MetadataUnavailableError,
+    RangeRequest,
+)
 from sparsefed.storage.store_wrapper import StoreWrapper
 
 _KEYS = (OPERATOR_TOKEN_KEY, SECRETS_KEY)
@@ -75,8 +81,7 @@ class EncryptedCredentials(StoreWrapper):
 
     async def read_range(self, start: str, end: str, limit: int = 0) -> list[Entry]:
         entries = await self._metadata.read_range(start, end, limit)
-        has_credentials = any(start <= key < end for key in _KEYS)
-        return list(map(self._decrypt_entry, entries)) if has_credentials else entries
+        return list(map(self._decrypt_entry, entries)) if _has_credentials(start, end) else entries
 
     async def transact(
         self,
@@ -87,6 +92,21 @@ class EncryptedCredentials(StoreWrapper):
         if keys := [key for key in _KEYS if key in puts]:
             puts = {**puts, **{key: self._encrypt_value(key, puts[key]) for key in keys}}
         return await self._metadata.transact(comparisons, puts, delete_ranges)
+
+    async def read_with_range(
+        self, keys: Sequence[str], request: RangeRequest
+    ) -> tuple[list[Entry | None], list[Entry] | None]:
+        if _has_credentials(request.start, request.end):
+            return await super().read_with_range(keys, request)
+        entries, in_range = await self._metadata.read_with_range(keys, request)
+        return [entry and self._decrypt_entry(entry) for entry in entries], in_range
+
+    async def transact_with_range(
+        self, comparisons: Mapping[str, int], puts: Mapping[str, bytes], request: RangeRequest
+    ) -> tuple[int | None, list[Entry] | None]:
+        if _has_credentials(request.start, request.end) or any(key in puts for key in _KEYS):
+            return await super().transact_with_range(comparisons, puts, request)
+        return await self._metadata.transact_with_range(comparisons, puts, request)
 
     async def encrypt_plain_values(self) -> None:
         """Replace those of an earlier release. Call it only after cluster.secret was checked."""
@@ -116,6 +136,10 @@ class EncryptedCredentials(StoreWrapper):
             return _decrypt_value(entry, _STORAGE_KEY_HEADER.size, cipher_key)
         except (KeyError, InvalidTag) as error:
             raise StorageKeyError(generation) from error
+
+
+def _has_credentials(start: str, end: str) -> bool:
+    return any(start <= key < end for key in _KEYS)
 
 
 def _is_encrypted(entry: Entry) -> bool:

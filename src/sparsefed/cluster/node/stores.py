@@ -89,7 +89,11 @@ def _create_replicated_stores(node: Node, blob_client: BlobClient) -> Replicated
         }
         voter_names = frozenset(member.name for member in membership.voters)
         return Placement(
-            nodes, membership.tolerated_loss_count, membership.leaving_names, voter_names
+            nodes,
+            membership.tolerated_loss_count,
+            membership.leaving_names,
+            voter_names,
+            membership.revision,
         )
 
     def get_placement() -> Placement:

@@ -6,15 +6,17 @@ and a writer learns it from its own table. The table is a cache of a checkpoint 
 process of a node advances or rebuilds it, under one lock.
 
 A batch that must take effect as a whole first claims its devices in the metadata. Every other
-batch compares the claim, and ends it if it writes one of them. So while the claim stands, the
-revisions that its writer has checked cannot change, and nobody waits for a writer that has died.
+batch compares the claim. If it writes one of those devices, it waits briefly and then ends the
+claim. So while the claim stands, the revisions that its writer has checked cannot change.
 
 `tools/record_log_model` checks the rules for ordinary batches. See journal/record-log.md.
 """
 
 import asyncio
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple, NoReturn, TypeVar
 
@@ -34,16 +36,26 @@ from sparsefed.coordinator.devices.log_format import (
     encode_rows,
 )
 from sparsefed.coordinator.devices.log_pages import PAGE_ENTRY_COUNT, LogEnd
-from sparsefed.coordinator.devices.table import RecordTable, TableDamagedError
+from sparsefed.coordinator.devices.table import (
+    RecordTable,
+    TableDamagedError,
+    TableUnavailableError,
+)
 from sparsefed.coordinator.state.records import decode_value
 from sparsefed.coordinator.state.shared_read import SharedRead
-from sparsefed.coordinator.state.transactions import Transaction
+from sparsefed.coordinator.state.transactions import (
+    QueryResults,
+    RecordQuery,
+    Transaction,
+    run_queries,
+)
 from sparsefed.protocol.messages import compute_digest
 from sparsefed.storage.blobs import BlobData, BlobStore, BlobUnavailableError
 from sparsefed.storage.file_locks import acquire_lock
 from sparsefed.storage.hedging import discard_outcome
 from sparsefed.storage.metadata import (
     CorruptMetadataError,
+    Entry,
     FailoverError,
     MetadataStore,
     MetadataUnavailableError,
@@ -57,7 +69,8 @@ _BLOB_PAGE_COUNT = 64
 _CONCURRENT_READ_COUNT = 8
 _COMMIT_ATTEMPT_COUNT = 8
 _REBUILD_TIMEOUT_SECONDS = 5.0
-_LOCK_POLL_SECONDS = 0.001
+_LOCK_TIMEOUT_SECONDS, _LOCK_POLL_SECONDS = 5.0, 0.001
+_CLAIM_WAIT_SECONDS, _CLAIM_POLL_SECONDS = 0.5, 0.01
 _FOLLOW_INTERVAL_SECONDS = 2.0
 
 ResultT = TypeVar("ResultT")
@@ -98,10 +111,8 @@ class RecordLog:
         self._lock_path = table_directory.with_name(f"{table_directory.name}.lock")
         self._tail_read = SharedRead(self._apply_tail)
         self._end: LogEnd | None = None
-        self._applied_revision = 0
-        """The table's at the end of the last catch-up."""
         self._own_rows: dict[int, Rows] = {}
-        self._claim_lock = asyncio.Lock()
+        self._claim_lock, self._apply_lock = asyncio.Lock(), asyncio.Lock()
 
     async def catch_up(self) -> LogEnd:
         """Apply every entry that was committed before the call. A rebuild outlives a timeout."""
@@ -127,6 +138,16 @@ class RecordLog:
             return await self._read_current(function)
         except TableDamagedError:
             return await self._read_current(function)
+
+    async def run_queries(self, queries: Sequence[RecordQuery[object]]) -> QueryResults:
+        """Also apply the log up to their snapshot, if the same request can return its entries."""
+        keys = [query.key for query in queries]
+        if (position := self.table.get_position()) is None:
+            return await run_queries(self._metadata, queries)
+        request = log_pages.create_tail_request(position)
+        entries, stored = await self._metadata.read_with_range(keys, request)
+        await self._apply_attached(position, stored)
+        return QueryResults(dict(zip(keys, entries, strict=True)))
 
     async def read_outcomes(self, batch_ids: Sequence[int]) -> list[list[int]]:
         """Return the devices whose write had no effect, for committed batches with a segment."""
@@ -192,19 +213,30 @@ class RecordLog:
         batch: Batch,
         transaction: Transaction,
         commit: Callable[[Transaction], Awaitable[bool]],
+        is_claimant: bool = False,
     ) -> list[int] | None:
         """Append `batch` with `transaction`, and return the devices whose write had no effect.
 
         Return None if a comparison fails. After any exception, the outcome is unknown.
         """
         end = self._end or await self.catch_up()
+        claim_deadline = time.monotonic() + _CLAIM_WAIT_SECONDS
         self._own_rows[batch.batch_id] = batch.rows
         try:
             for _ in range(_COMMIT_ATTEMPT_COUNT):
+                if not is_claimant:
+                    end = await self._wait_for_claim(batch, end, claim_deadline)
                 if not end.page <= batch.last_page <= end.page + 2 * _BLOB_PAGE_COUNT:
                     break
-                is_committed = await commit(_create_attempt(batch, transaction, end))
-                (outcome,) = await self.read(lambda table: table.read_outcomes([batch.batch_id]))
+                attempt = _create_attempt(batch, transaction, end)
+                if position := self.table.get_position():
+                    attempt.range_request = log_pages.create_tail_request(position)
+                is_committed = await commit(attempt)
+                is_applied = await self._apply_attached(position, attempt.range_entries)
+                (outcome,) = await self.read(
+                    lambda table: table.read_outcomes([batch.batch_id]),
+                    batch.batch_id if is_applied else 0,
+                )
                 compared, end = end.get_comparisons(), self._end or end
                 if outcome is not None:
                     await self._close_full_page(batch, end)
@@ -226,24 +258,30 @@ class RecordLog:
         """
         batch = await self.prepare_batch(rows)
 
-        async def append(transaction: Transaction) -> bool:
-            outcome = await self.append_batch(batch, transaction, lambda t: t.commit(metadata))
-            return outcome == []
+        async def append(transaction: Transaction, is_claimant: bool) -> bool:
+            commit = partial(Transaction.commit, metadata=metadata)
+            return await self.append_batch(batch, transaction, commit, is_claimant) == []
 
         claim = Claim(frozenset(n for n, r in zip(rows.numbers, rows.revisions, strict=True) if r))
-        is_alone = len(rows.numbers) == 1 and not (transaction.puts or transaction.delete_ranges)
-        if is_alone or not claim.numbers:
-            return await append(transaction)
+        # A wrapper of the metadata may add writes of its own.
+        has_keys = transaction.puts or transaction.delete_ranges or metadata is not self._metadata
+        if not claim.numbers or (len(rows.numbers) == 1 and not has_keys):
+            return await append(transaction, is_claimant=False)
         async with self._claim_lock:
             log_pages.set_claim(claiming := Transaction(), claim)
             revision = await self._metadata.transact({}, claiming.puts)
-            log_pages.set_claim(release := Transaction(), Claim(), revision)
             stored = await self.read(lambda table: table.read_rows(rows.numbers))
-            is_current = [row[0] if row else 0 for row in stored] == rows.revisions
-            if is_current and await append(transaction.combine(release)):
-                return True
-            await release.commit(self._metadata)
-            return False
+            if [row[0] if row else 0 for row in stored] != rows.revisions:
+                return False  # The claim stays, and protects the caller's next read.
+            log_pages.set_claim(release := Transaction(), Claim(), revision)
+            return await append(transaction.combine(release), is_claimant=True)
+
+    async def _wait_for_claim(self, batch: Batch, end: LogEnd, deadline: float) -> LogEnd:
+        """Otherwise a device that never stops sending could prevent its own revocation."""
+        while not end.claim.numbers.isdisjoint(batch.rows.numbers) and time.monotonic() < deadline:
+            await asyncio.sleep(_CLAIM_POLL_SECONDS)
+            end = await self.catch_up()
+        return end
 
     async def _close_full_page(self, batch: Batch, end: LogEnd) -> None:
         """The writer of a page's last entry opens the next. If it fails, a later one does."""
@@ -252,22 +290,30 @@ class RecordLog:
                 await log_pages.open_next_page(self._metadata, end)
 
     async def _read_current(self, function: Callable[[RecordTable], ResultT]) -> ResultT:
-        await self.catch_up()
         # Another process may have rebuilt the table since, from an earlier checkpoint.
-        while not self._is_caught_up():
-            await self.catch_up()
+        while not self._has_reached(await self.catch_up()):
+            pass
         try:
             return function(self.table)
         except TableDamagedError as error:
             await self.discard_table(str(error))
             raise
 
-    def _is_caught_up(self) -> bool:
+    def _has_reached(self, end: LogEnd) -> bool:
         position = self.table.get_position()
-        return position is not None and position.revision >= self._applied_revision
+        return position is not None and position.revision >= end.revision
 
     def _has_applied(self, batch_id: int) -> bool:
         return self.table.read_outcomes([batch_id]) != [None]
+
+    async def _apply_attached(self, position: Position | None, stored: list[Entry] | None) -> bool:
+        """Apply a tail that came with another request. A catch-up handles whatever goes wrong."""
+        if position and stored and (tail := log_pages.decode_tail(stored, position)) and tail.end:
+            with suppress(TableDamagedError, BlobUnavailableError, OSError):
+                if await self._apply_entries(position, tail.entries):
+                    self._end = tail.end
+                    return True
+        return False
 
     async def _apply_tail(self) -> LogEnd:
         try:
@@ -285,8 +331,7 @@ class RecordLog:
             if not (position and (tail := await log_pages.read_tail(self._metadata, position))):
                 await self._rebuild_table(position)
             elif await self._apply_entries(position, tail.entries) and tail.end:
-                last_position = tail.entries[-1][0] if tail.entries else position
-                self._end, self._applied_revision = tail.end, last_position.revision
+                self._end = tail.end
                 return tail.end
 
     async def _apply_entries(
@@ -295,14 +340,15 @@ class RecordLog:
         """Return whether the table has all `entries`, which other processes may apply too."""
         positions = [start, *(position for position, _ in entries)]
         counts: dict[Position | None, int] = {item: count for count, item in enumerate(positions)}
-        while (count := counts.get(position := self.table.get_position())) is not None:
-            if not (group := entries[count : count + _CONCURRENT_READ_COUNT]):
-                return True
-            batches = await self._read_batches(group)
-            async with self._lock_table():
-                for index, rows in enumerate(batches, count):
-                    if self.table.get_position() == positions[index]:
-                        self.table.apply_batch(positions[index + 1], rows)
+        async with self._apply_lock:
+            while (count := counts.get(position := self.table.get_position())) is not None:
+                if not (group := entries[count : count + _CONCURRENT_READ_COUNT]):
+                    return True
+                batches = await self._read_batches(group)
+                async with self._lock_table():
+                    for index, rows in enumerate(batches, count):
+                        if self.table.get_position() == positions[index]:
+                            self.table.apply_batch(positions[index + 1], rows)
         return position is not None and self._has_applied(positions[-1].batch_id)
 
     async def _read_batches(self, entries: list[tuple[Position, LogEntry]]) -> list[Rows]:
@@ -346,7 +392,11 @@ class RecordLog:
     @asynccontextmanager
     async def _lock_table(self) -> AsyncIterator[None]:
         with self._lock_path.open("ab", buffering=0) as file:
-            await acquire_lock(file, _LOCK_POLL_SECONDS)
+            try:
+                async with asyncio.timeout(_LOCK_TIMEOUT_SECONDS):
+                    await acquire_lock(file, _LOCK_POLL_SECONDS)
+            except TimeoutError:
+                raise TableUnavailableError("another process has locked the device table") from None
             yield
 
 

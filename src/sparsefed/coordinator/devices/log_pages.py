@@ -21,7 +21,7 @@ from sparsefed.coordinator.state.transactions import (
     run_query,
 )
 from sparsefed.storage.blobs import BlobPointer
-from sparsefed.storage.metadata import Entry, MetadataStore, get_prefix_end
+from sparsefed.storage.metadata import Entry, MetadataStore, RangeRequest, get_prefix_end
 
 PAGE_ENTRY_COUNT = 16
 CHECKPOINT_QUERY = query_record(keys.TABLE_CHECKPOINT_KEY, TableCheckpoint)
@@ -42,6 +42,8 @@ class LogEnd(NamedTuple):
     """Of the entries of `page`, in their order."""
     claim: Claim
     claim_revision: int
+    revision: int
+    """Of the last entry's position."""
 
     def get_comparisons(self) -> dict[str, int]:
         return {
@@ -61,10 +63,17 @@ def generate_batch_id() -> int:
     return 1 + secrets.randbelow(2**63 - 1)
 
 
+def create_tail_request(position: Position) -> RangeRequest:
+    return RangeRequest(keys.get_page_key(position.page - 1), _LOG_END_KEY, _READ_LIMIT)
+
+
 async def read_tail(metadata: MetadataStore, position: Position) -> Tail | None:
+    return decode_tail(await metadata.read_range(*create_tail_request(position)), position)
+
+
+def decode_tail(stored: list[Entry], position: Position) -> Tail | None:
     """Return the entries after `position`, or None if it is trimmed or of another history."""
     first_key = keys.get_page_key(position.page - 1)
-    stored = await metadata.read_range(first_key, _LOG_END_KEY, _READ_LIMIT)
     by_key = {entry.key: entry for entry in stored}
     last_applied = by_key.get(keys.get_entry_key(position.page, position.batch_id))
     if last_applied is None or first_key not in by_key:
@@ -89,6 +98,7 @@ async def read_tail(metadata: MetadataStore, position: Position) -> Tail | None:
         batch_ids=batch_ids,
         claim=decode_value(Claim, claim.value) if claim else Claim(),
         claim_revision=claim.revision if claim else 0,
+        revision=(entries[-1][0] if entries else position).revision,
     )
     return Tail(entries, end)
 
@@ -123,7 +133,8 @@ def set_checkpoint(transaction: Transaction, checkpoint: TableCheckpoint, revisi
 
 
 def get_first_page(checkpoint: TableCheckpoint) -> int:
-    return checkpoint.previous_position.page - 1
+    """A later entry can be one page before the position, and its reader starts another earlier."""
+    return checkpoint.previous_position.page - 2
 
 
 def get_next_number(checkpoint: TableCheckpoint | None) -> int:
@@ -144,7 +155,7 @@ async def start_log(
 async def read_checkpoint(metadata: MetadataStore) -> TableCheckpoint:
     """Start an empty log if the cluster has none."""
     while (checkpoint := await run_query(metadata, CHECKPOINT_QUERY)) is None:
-        _add_first_entry(transaction := Transaction(), number=0, page=1, chunks=(), revision=0)
+        _add_first_entry(transaction := Transaction(), number=0, page=2, chunks=(), revision=0)
         await transaction.commit(metadata)
     return checkpoint
 

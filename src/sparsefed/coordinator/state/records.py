@@ -13,11 +13,10 @@ from sparsefed.budget.participation import ParticipationPeak
 from sparsefed.budget.plan import Plan
 from sparsefed.budget.progress import Progress
 from sparsefed.budget.settings import Settings
+from sparsefed.storage.blobs import MEMBERSHIP_KEY as MEMBERSHIP_KEY
 from sparsefed.storage.blobs import get_incarnation_key
 
 TOKENS_KEY = "tokens"
-MEMBERSHIP_KEY = "cluster/membership"
-"""Holds the JSON of `cluster.node.membership.Membership`."""
 SECRET_DIGEST_KEY = "cluster/secret-digest"
 """Identifies the first secret of a cluster that 0.2.0 has run."""
 SECRETS_KEY = "cluster/secrets"

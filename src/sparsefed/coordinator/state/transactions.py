@@ -6,7 +6,7 @@ from typing import Generic, NamedTuple, TypeVar
 
 from sparsefed.coordinator.state.records import RecordT, decode_value, encode_value
 from sparsefed.storage.blobs import BlobPointer
-from sparsefed.storage.metadata import Entry, FailoverError, KeyRange, MetadataStore
+from sparsefed.storage.metadata import Entry, FailoverError, KeyRange, MetadataStore, RangeRequest
 
 _FAILOVER_RETRY_COUNT = 4
 
@@ -57,6 +57,9 @@ class Transaction:
     comparisons: dict[str, int] = field(default_factory=dict)
     puts: dict[str, bytes] = field(default_factory=dict)
     delete_ranges: list[KeyRange] = field(default_factory=list)
+    range_request: RangeRequest | None = None
+    range_entries: list[Entry] | None = None
+    """The result of `range_request` after the commit, if the store could return it for free."""
 
     def compare_revision(self, query: RecordQuery[object], revision: int) -> None:
         self.comparisons[query.key] = revision
@@ -77,6 +80,11 @@ class Transaction:
 
     async def commit(self, metadata: MetadataStore) -> bool:
         """Return False, and write nothing, if a comparison fails."""
+        if self.range_request and not self.delete_ranges:
+            revision, self.range_entries = await metadata.transact_with_range(
+                self.comparisons, self.puts, self.range_request
+            )
+            return revision is not None
         return await metadata.transact(self.comparisons, self.puts, self.delete_ranges) is not None
 
     async def commit_across_failovers(

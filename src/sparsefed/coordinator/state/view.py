@@ -3,6 +3,7 @@
 import dataclasses
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from typing import NamedTuple, overload
 
 from cachetools import LRUCache
@@ -96,13 +97,14 @@ async def read_view(context: CoordinatorContext) -> ClusterView:
 
 
 async def read_view_with(
-    context: CoordinatorContext, queries: Sequence[RecordQuery[object]]
+    context: CoordinatorContext, queries: Sequence[RecordQuery[object]], reads_log: bool = False
 ) -> tuple[ClusterView, QueryResults]:
     """Read the view and `queries` in one linearizable snapshot."""
     fleet, devices, model = context.fleet, context.devices, context.model
     view_queries: list[RecordQuery[object]] = [model.head, fleet.clock, fleet.settings]
     view_queries += [devices.counts, model.observations, model.plan]
-    results = await run_queries(context.metadata, [*view_queries, *queries])
+    run = context.log.run_queries if reads_log else partial(run_queries, context.metadata)
+    results = await run([*view_queries, *queries])
     head, settings = results.get_result(model.head), results.get_result(fleet.settings)
     if head is not None and settings is None:
         if await is_migration_pending(context.metadata):
@@ -136,7 +138,7 @@ async def read_view_and_devices(
     context: CoordinatorContext, queries: Sequence[RecordQuery[object]], numbers: Sequence[int]
 ) -> tuple[ClusterView, QueryResults, list[StoredDevice | None]]:
     """Like `read_view_with`, with the devices `numbers`. No record is newer than the view."""
-    view, results = await read_view_with(context, [*queries, LAST_BATCH_QUERY])
+    view, results = await read_view_with(context, [*queries, LAST_BATCH_QUERY], reads_log=True)
     devices = await context.devices.read_optional(numbers, results.get_result(LAST_BATCH_QUERY))
     last_revision = results.get_revision(LAST_BATCH_QUERY)
     if any(device and device.revision > last_revision for device in devices):
