@@ -5,10 +5,8 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from sparsefed.coordinator.devices.records import encode_record
 from sparsefed.coordinator.devices.totals import scanner as scanner_module
 from sparsefed.coordinator.devices.totals.scanner import FleetScanner
-from sparsefed.coordinator.migration.devices import get_device_key
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import initialize_cluster
 from sparsefed.coordinator.state.view import read_view
@@ -37,32 +35,30 @@ async def context(tmp_path):
     await metadata.close()
 
 
-async def test_callers_share_a_slow_scan_and_do_not_wait_for_it(context, monkeypatch):
-    read_range, scan_count, may_continue = context.metadata.read_range, 0, asyncio.Event()
+def delay_scans(monkeypatch):
+    """Return the scans that have started, and the event that lets them continue."""
+    add_devices, scans, may_continue = FleetScanner._add_devices, [], asyncio.Event()
 
-    async def read_range_slowly(*arguments):
-        nonlocal scan_count
-        scan_count += 1
+    async def add_devices_slowly(scanner, scan, *arguments):
+        scans.append(scan)
         await may_continue.wait()
-        return await read_range(*arguments)
+        await add_devices(scanner, scan, *arguments)
 
-    monkeypatch.setattr(context.metadata, "read_range", read_range_slowly)
+    monkeypatch.setattr(FleetScanner, "_add_devices", add_devices_slowly)
+    return scans, may_continue
+
+
+async def test_callers_share_a_slow_scan_and_do_not_wait_for_it(context, monkeypatch):
+    scans, may_continue = delay_scans(monkeypatch)
     monitor = FleetMonitor(context, FleetScanner(context))
     assert await asyncio.gather(monitor.get_summary(), monitor.get_summary()) == [None, None]
     may_continue.set()
     assert (await monitor.get_summary()).total.device_count == len(DEVICE_IDS)
-    assert scan_count == 1
+    assert len(scans) == 1
 
 
-async def test_leader_does_not_wait_for_a_slow_scan_of_bounded_pages(context, monkeypatch):
-    read_range, key_ranges, may_continue = context.metadata.read_range, [], asyncio.Event()
-
-    async def read_range_slowly(*key_range):
-        key_ranges.append(key_range)
-        await may_continue.wait()
-        return await read_range(*key_range)
-
-    monkeypatch.setattr(context.metadata, "read_range", read_range_slowly)
+async def test_leader_does_not_wait_for_a_slow_scan(context, monkeypatch):
+    scans, may_continue = delay_scans(monkeypatch)
     scanner, view = FleetScanner(context), await read_view(context)
     view = dataclasses.replace(view, clock=replace(view.clock, window=None))
     assert await scanner.poll_scan(view) is None
@@ -70,7 +66,7 @@ async def test_leader_does_not_wait_for_a_slow_scan_of_bounded_pages(context, mo
     while (scan := await scanner.poll_scan(view)) is None:
         await asyncio.sleep(0.01)
     assert scan.summary.total.device_count == len(DEVICE_IDS)
-    assert key_ranges == [(get_device_key(0), get_device_key(1024))]
+    assert scans == [scan]
 
 
 async def test_old_result_of_a_long_scan_is_not_renewed_by_another_scan(context, monkeypatch):
@@ -113,7 +109,9 @@ async def test_revocation_keeps_concurrent_changes_to_the_records(context, monke
         if conflicting_numbers:
             (device,) = await context.devices.read_devices([conflicting_numbers.pop()])
             record = device.record.replace_progress(due_time=START_TIME)
-            await transact({}, {get_device_key(device.number): encode_record(record)})
+            with monkeypatch.context() as patch:
+                patch.setattr(metadata, "transact", transact)
+                assert await context.devices.write_records([device._replace(record=record)])
         return await transact(*arguments)
 
     monkeypatch.setattr(metadata, "transact", transact_after_a_gateway)

@@ -51,9 +51,11 @@ def create_operator_application(
 
     async def run_background_tasks(_application: web.Application) -> AsyncIterator[None]:
         recorder = asyncio.create_task(fleet.record_quality(lambda: leader.is_leading))
+        preparer = asyncio.create_task(fleet.prepare_scans())
         watcher = asyncio.create_task(authenticator.watch_tokens())
         yield
         recorder.cancel()
+        preparer.cancel()
         watcher.cancel()
 
     order = ConnectionOrder(context.metadata)

@@ -29,7 +29,7 @@ from sparsefed.operations.connection import (
     OutdatedRequestError,
     TokenSource,
 )
-from sparsefed.operations.device_status import DeviceStatus
+from sparsefed.operations.device_status import DevicePage, DeviceStatus
 from sparsefed.operations.enrollment import (
     BATCH_SIZE,
     EnrollmentRequest,
@@ -39,7 +39,6 @@ from sparsefed.operations.enrollment import (
     interleave_sites,
 )
 from sparsefed.operations.messages import RollbackRequest, StagedUpdateStatus
-from sparsefed.operations.registry import DEVICE_PAGE_SIZE
 from sparsefed.protocol.credentials import Credential, compute_location_digest
 
 ItemT = TypeVar("ItemT")
@@ -138,9 +137,15 @@ class OperatorClient:
     def get_status(self) -> ClusterStatus:
         return self.request("GET", "/v1/status", None, ClusterStatus)
 
-    def get_fleet(self) -> FleetSummary | None:
-        """Return recent totals by tier and site, or None during a node's first long scan."""
-        content = self._download("/v1/fleet")
+    def get_fleet(
+        self, site: str | None = None, has_all_sites: bool = False
+    ) -> FleetSummary | None:
+        """Return recent totals by tier and site, or None during a node's first long scan.
+
+        Of more than `LISTED_SITE_COUNT` sites, it has `site` and those that need attention most.
+        """
+        query = {"site": [site] if site else [], "all_sites": [1] if has_all_sites else []}
+        content = self._download(f"/v1/fleet?{urlencode(query, doseq=True)}".rstrip("?"))
         summary: FleetSummary | None = msgspec.json.decode(content, type=FleetSummary | None)
         return summary
 
@@ -234,9 +239,13 @@ class OperatorClient:
         query = urlencode(
             {"site": [] if site is None else [site], "state": list(states)}, doseq=True
         )
-        for first_number in range(0, self.get_status().device_count, DEVICE_PAGE_SIZE):
-            path = f"/v1/devices/{first_number}?{query}"
-            yield from self.request("GET", path, None, list[DeviceStatus])
+        first_number: int | None = 0
+        while first_number is not None:
+            page = self.request(
+                "GET", f"/v1/devices/search/{first_number}?{query}", None, DevicePage
+            )
+            yield from page.devices
+            first_number = page.next_number
 
     def get_device_records(self, device_numbers: Iterable[int]) -> list[FlatRecord]:
         records = []

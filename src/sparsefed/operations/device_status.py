@@ -2,17 +2,12 @@
 
 import msgspec
 
+from sparsefed.coordinator.devices.ledger_counts import get_metered_bytes, get_overrun_bytes
 from sparsefed.coordinator.devices.records import DeviceRecord, Ledger
 from sparsefed.coordinator.devices.store import StoredDevice
-from sparsefed.coordinator.devices.totals.activity import (
-    WITHOUT_DATA,
-    Activity,
-    DeviceClassifier,
-    DeviceState,
-    find_sent_version,
-    get_held_version,
-    get_metered_bytes,
-)
+from sparsefed.coordinator.devices.summary_row import find_sent_version, get_held_version
+from sparsefed.coordinator.devices.totals.activity import WITHOUT_DATA, Activity, DeviceState
+from sparsefed.coordinator.devices.totals.classification import DeviceClassifier
 from sparsefed.operations.health.activities import (
     ACTIVITIES,
     QUARANTINE_CAUSES,
@@ -76,6 +71,12 @@ class DeviceStatus(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     """The larger of `charged_bytes` and `metered_bytes`, divided by `daily_bytes`."""
 
 
+class DevicePage(msgspec.Struct, frozen=True):
+    devices: list[DeviceStatus]
+    next_number: int | None
+    """Where the search continues, or None at the fleet's end."""
+
+
 def describe_device(device: StoredDevice, classifier: DeviceClassifier) -> DeviceStatus:
     record, view = device.record, classifier.view
     contact, receipt, quarantine = (
@@ -83,13 +84,13 @@ def describe_device(device: StoredDevice, classifier: DeviceClassifier) -> Devic
         record.progress.receipt,
         record.progress.quarantine,
     )
-    activity, daily_bytes = classifier.get_activity(record), classifier.get_daily_bytes(record)
+    result = classifier.classify_device(record)
     ledger = record.ledger if record.ledger.day == view.clock.day else Ledger()
     next_check_in = contact.next_check_in if contact and not record.enrollment.revoked else None
-    faults, diagnosis = record.agent.faults, _diagnose_device(record, activity)
-    if overrun_bytes := classifier.get_overrun_bytes(record):
+    faults, diagnosis = record.agent.faults, _diagnose_device(record, result.activity)
+    if overrun_bytes := get_overrun_bytes(ledger) if result.has_overrun else 0:
         diagnosis += f" Its wire meter has exceeded a day's budget by {overrun_bytes:,} bytes."
-    if classifier.has_zero_update(record):
+    if result.has_zero_update:
         diagnosis += f" Its last update had only zeros. {ZERO_UPDATE_ADVICE}"
     if is_other_interval(record.agent.interval_seconds, view.control.interval_seconds):
         faults |= DeviceFault.OTHER_INTERVAL
@@ -103,8 +104,8 @@ def describe_device(device: StoredDevice, classifier: DeviceClassifier) -> Devic
         device_number=device.number,
         site=record.enrollment.site,
         tier=record.enrollment.tier,
-        state=classifier.get_state(record),
-        activity=activity,
+        state=result.state,
+        activity=result.activity,
         diagnosis=diagnosis,
         version=get_held_version(record, contact) if contact else None,
         shell_count=contact.shell_count if contact else None,
@@ -114,7 +115,7 @@ def describe_device(device: StoredDevice, classifier: DeviceClassifier) -> Devic
         else None,
         charged_bytes=ledger.charged_bytes,
         metered_bytes=get_metered_bytes(ledger),
-        daily_bytes=daily_bytes,
+        daily_bytes=result.daily_bytes,
         last_contact=view.convert_to_utc(contact.time) if contact else None,
         last_reason=_get_name(contact.reason) if contact else None,
         next_check_in=view.convert_to_utc(next_check_in),
@@ -128,10 +129,10 @@ def describe_device(device: StoredDevice, classifier: DeviceClassifier) -> Devic
         error_version=record.progress.error_report.version
         if record.progress.error_report
         else None,
-        is_over_budget=classifier.is_over_budget(record),
+        is_over_budget=result.is_over_budget,
         sent_version=find_sent_version(record, contact) if contact else None,
         overrun_bytes=overrun_bytes,
-        used_share=classifier.get_used_share(record),
+        used_share=result.used_share,
         agent_version=format_version_code(record.agent.agent_version) if contact else None,
         quarantine_time=view.convert_to_utc(quarantine.start_time) if quarantine else None,
         quarantine_cause=quarantine.cause if quarantine else None,

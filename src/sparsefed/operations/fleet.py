@@ -3,11 +3,13 @@
 import asyncio
 import time
 from collections.abc import Callable
+from contextlib import suppress
 
 import structlog
 
-from sparsefed.coordinator.devices.totals.scanner import FleetScanner
-from sparsefed.coordinator.devices.totals.summary import FleetScan, FleetSummary
+from sparsefed.coordinator.devices.totals.scan import FleetScan
+from sparsefed.coordinator.devices.totals.scanner import COMPILED_DEVICE_COUNT, FleetScanner
+from sparsefed.coordinator.devices.totals.summary import FleetSummary
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.operations.quality import (
@@ -16,17 +18,20 @@ from sparsefed.operations.quality import (
     store_quality,
     update_model_health,
 )
+from sparsefed.storage.hedging import discard_outcome
 from sparsefed.storage.metadata import MetadataUnavailableError
 
 # A scan is reused for this multiple of its duration, so scans take at most 5% of a core.
 _REUSE_FACTOR = 20
+# An operator's request gets no older totals than this, unless a scan takes half as long.
+_MAXIMUM_AGE_SECONDS = 8.0
 # A fleet of this size is scanned for every request, so that a command's effect shows at once.
 _SMALL_DEVICE_COUNT = 1000
 # Prometheus asks every node for ever, so those scans take only about 0.5% of a core.
 _SCRAPE_REUSE_SECONDS_PER_DEVICE = 0.004
-# Assessing the reports blocks the event loop, which the leader shares.
-_SAMPLE_SIZE = 50_000
 _SCAN_WAIT_SECONDS = 3.0
+_ID_WAIT_SECONDS = 1.0
+_GROWTH_CHECK_SECONDS = 15.0
 _QUALITY_INTERVAL_SECONDS = 300.0
 
 _logger = structlog.get_logger()
@@ -38,6 +43,7 @@ class FleetMonitor:
         self._scanner = scanner
         self._stored_scan: FleetScan | None = None
         self._task: asyncio.Task[None] | None = None
+        self._id_task: asyncio.Task[None] | None = None
 
     async def get_scan(self, reuse_seconds_per_device: float = 0.0) -> FleetScan | None:
         """Return a recent scan. During a slow one, return the previous one, if there is one."""
@@ -51,6 +57,24 @@ class FleetMonitor:
         scan = await self.get_scan(_SCRAPE_REUSE_SECONDS_PER_DEVICE if is_scrape else 0.0)
         return scan.summary if scan else None
 
+    async def read_ids(self, scan: FleetScan) -> bool:
+        """Return whether a search covers all IDs of `scan`. If not, reading them continues."""
+        if self._id_task is None or self._id_task.done():
+            self._id_task = asyncio.create_task(self._scanner.read_ids(scan))
+            self._id_task.add_done_callback(discard_outcome)
+        await asyncio.wait([self._id_task], timeout=_ID_WAIT_SECONDS)
+        return scan.directory.id_count >= scan.device_count
+
+    async def prepare_scans(self) -> None:
+        """Scan a large fleet before anybody asks, because a first scan takes much longer."""
+        while True:
+            await asyncio.sleep(_GROWTH_CHECK_SECONDS)
+            with suppress(MetadataUnavailableError):
+                count = sum((await read_view(self._context)).control.device_counts.values())
+                scanned_count = self._scanner.latest.device_count if self._scanner.latest else 0
+                if count >= COMPILED_DEVICE_COUNT and count > 1.25 * scanned_count:
+                    await self.get_scan()
+
     async def record_quality(self, is_leading: Callable[[], bool]) -> None:
         """Scan periodically on the leader, so that the history grows while nobody is watching."""
         try:
@@ -60,8 +84,8 @@ class FleetMonitor:
                     await self.get_scan()
                     await self._prune_quality()
         finally:
-            if self._task:
-                self._task.cancel()
+            for task in filter(None, [self._task, self._id_task]):
+                task.cancel()
 
     async def _prune_quality(self) -> None:
         if (scan := self._stored_scan) is None:
@@ -74,9 +98,10 @@ class FleetMonitor:
 
     def _find_reusable_scan(self, reuse_seconds_per_device: float) -> FleetScan | None:
         scanner = self._scanner
-        device_count = len(scanner.latest.index) if scanner.latest else 0
+        device_count = scanner.latest.device_count if scanner.latest else 0
+        duration = scanner.end_time - scanner.start_time
         reuse_seconds = max(
-            _REUSE_FACTOR * (scanner.end_time - scanner.start_time),
+            min(_REUSE_FACTOR * duration, max(_MAXIMUM_AGE_SECONDS, 2 * duration)),
             min(reuse_seconds_per_device * device_count, _QUALITY_INTERVAL_SECONDS),
         )
         is_recent = time.monotonic() < scanner.start_time + reuse_seconds
@@ -101,7 +126,7 @@ class FleetMonitor:
                 may_be_untrained=is_forecaster and report.percent <= 100,
                 is_tied=report.regression_percent == 100,
             )
-            for report in scan.active_reports[:: len(scan.active_reports) // _SAMPLE_SIZE + 1]
+            for report in scan.active_reports
             if report.regression_percent is not None
         ]
         # Earlier reports would make the first ones after a rollback look like another failure.

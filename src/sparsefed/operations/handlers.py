@@ -2,6 +2,7 @@
 
 import asyncio
 import io
+import math
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 from typing import Any
@@ -14,7 +15,9 @@ from aiohttp import web
 from sparsefed.budget.settings import apply_changes
 from sparsefed.coordinator.devices.flat_records import FlatRecord
 from sparsefed.coordinator.devices.revocations import REVOCATIONS_PATH, read_pages
-from sparsefed.coordinator.devices.totals.activity import DeviceClassifier, DeviceState
+from sparsefed.coordinator.devices.totals.activity import DeviceState
+from sparsefed.coordinator.devices.totals.classification import DeviceClassifier
+from sparsefed.coordinator.devices.totals.summary import LISTED_SITE_COUNT
 from sparsefed.coordinator.downloads.differences import DifferenceStore
 from sparsefed.coordinator.gateway.quarantine import end_quarantine, start_quarantine
 from sparsefed.coordinator.models.version_archive import read_version_history
@@ -32,7 +35,8 @@ from sparsefed.operations.change_guard import (
 )
 from sparsefed.operations.cluster_status import read_cluster_status
 from sparsefed.operations.connection import LAST_CHANGE_PATH
-from sparsefed.operations.device_status import describe_device
+from sparsefed.operations.device_search import search_devices
+from sparsefed.operations.device_status import DevicePage, describe_device
 from sparsefed.operations.enrollment import (
     EnrollmentReport,
     EnrollmentRequest,
@@ -53,12 +57,13 @@ from sparsefed.operations.quality import read_quality
 from sparsefed.operations.registry import (
     DEVICE_PAGE_SIZE,
     change_devices,
-    omit_replaced_devices,
     require_devices,
 )
 from sparsefed.protocol.manifest_transfer import decompress_manifest
 from sparsefed.protocol.messages import compute_digest
 from sparsefed.storage.blobs import BlobUnavailableError, CorruptBlobError
+
+_SEARCHED_DEVICE_COUNT = 262_144
 
 _logger = structlog.get_logger()
 
@@ -83,6 +88,7 @@ class OperatorHandlers:
             web.get("/v1/settings/revision", self.get_settings_revision),
             web.patch("/v1/settings", self.update_settings),
             web.post("/v1/rollback", self.roll_back),
+            web.get(r"/v1/devices/search/{first_number:\d{1,10}}", self.search_devices),
             web.post("/v1/devices/enroll", self.enroll_devices),
             web.post("/v1/devices/revoke", self.revoke_devices),
             web.get(REVOCATIONS_PATH, self.list_revocation_pages),
@@ -102,7 +108,10 @@ class OperatorHandlers:
         return create_json_response(await read_cluster_status(self._context, self._node))
 
     async def get_fleet(self, request: web.Request) -> web.Response:
-        return create_json_response(await self._fleet.get_summary())
+        """The query parameters `site` and `all_sites` add sites that a large fleet's omits."""
+        scan, names = await self._fleet.get_scan(), request.query.getall("site", [])
+        limit = math.inf if "all_sites" in request.query else LISTED_SITE_COUNT
+        return create_json_response(scan.select_sites(names, limit=limit) if scan else None)
 
     async def list_quality(self, request: web.Request) -> web.Response:
         last_version = int(request.match_info["last_version"])
@@ -215,19 +224,17 @@ class OperatorHandlers:
 
     async def list_devices(self, request: web.Request) -> web.Response:
         """Return one page, filtered by the optional query parameters `site` and `state`."""
-        site = request.query.get("site")
+        return create_json_response((await self._search_devices(request, DEVICE_PAGE_SIZE)).devices)
+
+    async def search_devices(self, request: web.Request) -> web.Response:
+        """Like `list_devices`, but a page spans as many numbers as its filter allows."""
+        return create_json_response(await self._search_devices(request, _SEARCHED_DEVICE_COUNT))
+
+    async def _search_devices(self, request: web.Request, device_count: int) -> DevicePage:
         states = msgspec.convert(request.query.getall("state", []), set[DeviceState])
-        classifier = DeviceClassifier(await read_view(self._context))
         first_number = int(request.match_info["first_number"])
-        numbers = range(first_number, first_number + DEVICE_PAGE_SIZE)
-        devices = [
-            device
-            for device in await self._context.devices.read_range(numbers)
-            if site in (None, device.record.enrollment.site)
-            and (not states or classifier.get_state(device.record) in states)
-        ]
-        devices = await omit_replaced_devices(self._context, devices)
-        return create_json_response([describe_device(device, classifier) for device in devices])
+        numbers = range(first_number, first_number + device_count)
+        return await search_devices(self._context, numbers, request.query.get("site"), states)
 
     async def get_manifest(self, request: web.Request) -> web.Response:
         await read_view(self._context)  # It fails if the model has been replaced.

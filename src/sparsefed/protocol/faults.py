@@ -37,7 +37,7 @@ class DeviceFault(IntFlag):
 
 def is_other_interval(seconds: int, fleet_seconds: int) -> bool:
     """Return whether two row intervals differ by more than jitter. 0 is unknown."""
-    shorter, longer = sorted([seconds, fleet_seconds])
+    shorter, longer = min(seconds, fleet_seconds), max(seconds, fleet_seconds)
     return 0 < _INTERVAL_TOLERANCE_FACTOR * shorter < longer
 
 

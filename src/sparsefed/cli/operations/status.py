@@ -44,7 +44,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         elif arguments.quarantined:
             data, text = _list_quarantined_devices(client)
         elif arguments.sites:
-            fleet = client.get_fleet()
+            fleet = client.get_fleet(has_all_sites=True)
             data = _convert_fleet(fleet)["sites"] if fleet else None
             text = _format_totals(fleet, partial(presentation.tabulate_sites, client.get_status()))
         else:
@@ -115,7 +115,7 @@ def _list_silent_devices(client: OperatorClient) -> tuple[object, str]:
 
 def _describe_site(client: OperatorClient, site: str) -> tuple[object, str]:
     devices = sorted(client.list_devices(site), key=_DEVICE_ORDER)
-    fleet, status = client.get_fleet(), client.get_status()
+    fleet, status = client.get_fleet(site), client.get_status()
     if not devices and site not in status.sites:
         raise InputError(f"no device is enrolled at the site {site!r}")
     text = _format_table(presentation.tabulate_devices(devices))

@@ -240,6 +240,11 @@ class DeviceCounts(Record, frozen=True):
     by_tier: dict[int, int]
 
 
+class _RecordStart(Record, frozen=True, gc=False):
+    enrollment: Enrollment
+
+
+_ENROLLMENT_DECODER = msgspec.msgpack.Decoder(_RecordStart)
 _ENCODER = msgspec.msgpack.Encoder()
 _DECODER = msgspec.msgpack.Decoder(DeviceRecord)
 
@@ -256,6 +261,11 @@ def decode_record(value: bytes, model_id: int = DEFAULT_MODEL_ID) -> DeviceRecor
         raise ValueError(f"DeviceRecord has the unsupported format {value[:1].hex()}")
     record = _DECODER.decode(value[SUMMARY_BYTES:])
     return record if model_id == DEFAULT_MODEL_ID else _select_model(record, model_id)
+
+
+def decode_enrollment(value: bytes) -> Enrollment:
+    """Like `decode_record(value).enrollment`, but faster."""
+    return _ENROLLMENT_DECODER.decode(value[SUMMARY_BYTES:]).enrollment
 
 
 def _select_model(record: DeviceRecord, model_id: int) -> DeviceRecord:

@@ -7,7 +7,9 @@ callers, and no method shows how or where a record is stored.
 """
 
 from collections.abc import Callable, Collection, Iterable, Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
+
+from numpy.typing import NDArray
 
 from sparsefed.coordinator.devices import keys
 from sparsefed.coordinator.devices.log import RecordLog
@@ -68,8 +70,9 @@ class DeviceStore:
         """Return the existing devices with these consecutive `numbers`."""
         return list(filter(None, await self.read_optional(numbers)))
 
-    async def scan_range(self, numbers: range) -> list[DeviceRecord]:
-        return [device.record for device in await self.read_range(numbers)]
+    async def read_summaries(self, numbers: range) -> NDArray[Any]:
+        """Like `read_range`, but only the default model's `SummaryRow` fields, as an array."""
+        return await self._log.read(lambda table: table.read_summaries(numbers))
 
     async def read_devices(self, numbers: Sequence[int]) -> list[StoredDevice]:
         """Return the devices with `numbers`. Raise InputError if one does not exist."""

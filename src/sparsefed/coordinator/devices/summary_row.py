@@ -39,6 +39,7 @@ HAS_TRAINED = 1 << 7
 HAS_ZERO_UPDATE = 1 << 8
 HAS_OVERRUN = 1 << 9
 HAS_SURGE_REPORT = 1 << 10
+IS_DOWNLOAD_ONLY = 1 << 11
 
 # The codec omits zeros.
 _ZERO_UPDATE_DIGEST = compute_digest(b"")

@@ -27,14 +27,15 @@ async def update_fleet_values(
         await fleet.scan(view)
     if (scan := fleet.latest) is None:
         return False
-    curve, stored = scan.alarm_sums.compute_curve(), view.control.alarm_curve
+    alarm_sums = await fleet.read_alarm_sums(scan)
+    curve, stored = alarm_sums.compute_curve(), view.control.alarm_curve
     pairs = zip(curve, stored, strict=True)
     if len(curve) == len(stored) and all(abs(new - old) < _TOLERANCE for new, old in pairs):
         curve = stored
     control = replace(
         view.control,
         alarm_curve=curve,
-        alarm_limit=scan.alarm_sums.device_limit,
+        alarm_limit=alarm_sums.device_limit,
         interval_seconds=scan.median_interval_seconds or view.control.interval_seconds,
     )
     if control == view.control:

@@ -13,8 +13,8 @@ from sparsefed.budget.pace import (
 )
 from sparsefed.budget.progress import SAMPLE_INTERVAL_SECONDS, Progress, advance_progress
 from sparsefed.coordinator.devices.totals.activity import WITHOUT_DATA
+from sparsefed.coordinator.devices.totals.scan import FleetScan
 from sparsefed.coordinator.devices.totals.scanner import FleetScanner
-from sparsefed.coordinator.devices.totals.summary import FleetScan
 from sparsefed.coordinator.state.cluster_time import get_day_start
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import refresh_plan, write_observations

@@ -14,8 +14,8 @@ from sparsefed.budget.participation import (
     update_peak,
 )
 from sparsefed.coordinator.devices.totals.activity import Activity
+from sparsefed.coordinator.devices.totals.scan import FleetScan
 from sparsefed.coordinator.devices.totals.scanner import FleetScanner
-from sparsefed.coordinator.devices.totals.summary import FleetScan
 from sparsefed.coordinator.leader.publisher import Publisher
 from sparsefed.coordinator.leader.rounds import decide_round
 from sparsefed.coordinator.models.records import Head

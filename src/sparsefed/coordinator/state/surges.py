@@ -43,18 +43,11 @@ class SurgeTotals(msgspec.Struct):
     def false_alarms_per_day(self) -> float | None:
         return self.false_alarm_count / self.device_days if self.device_days else None
 
-    def add_report(self, report: SurgeReport | None, day: int) -> None:
-        if report is not None and _is_current(report, day):
-            self._add_counts(report, report.minute_count / MINUTES_PER_DAY)
-
     def merge(self, other: "SurgeTotals") -> None:
-        self._add_counts(other, other.device_days)
-
-    def _add_counts(self, counts: "SurgeReport | SurgeTotals", device_days: float) -> None:
-        self.device_days += device_days
-        self.onset_count += counts.onset_count
-        self.flagged_onset_count += counts.flagged_onset_count
-        self.false_alarm_count += counts.false_alarm_count
+        self.device_days += other.device_days
+        self.onset_count += other.onset_count
+        self.flagged_onset_count += other.flagged_onset_count
+        self.false_alarm_count += other.false_alarm_count
 
 
 class AlarmSums:
@@ -128,10 +121,6 @@ def update_surge_report(
     if report is not None and report.last_day == counts.last_day:
         day = report.arrival_day  # The report expires if the device's telemetry has stopped.
     return SurgeReport(day, *astuple(counts))
-
-
-def get_regression_percent(report: SurgeReport | None, day: int) -> int | None:
-    return report.regression_percent if report and _is_current(report, day) else None
 
 
 def _is_possible(counts: SurgeCounts) -> bool:

@@ -9,8 +9,9 @@ from typing import Any
 import jinja2
 from aiohttp import web
 
-from sparsefed.coordinator.devices.totals.activity import DeviceClassifier
-from sparsefed.coordinator.devices.totals.index import DeviceIndex, fold_text
+from sparsefed.coordinator.devices.totals.classification import DeviceClassifier
+from sparsefed.coordinator.devices.totals.directory import fold_text
+from sparsefed.coordinator.devices.totals.scan import FleetScan
 from sparsefed.coordinator.devices.totals.summary import BUDGET_BOUNDS, LAG_BOUNDS, FleetSummary
 from sparsefed.coordinator.models.records import VersionQuality, VersionRecord
 from sparsefed.coordinator.state.context import CoordinatorContext
@@ -112,7 +113,9 @@ class Dashboard:
             "fleet": fleet,
             "findings": remove_repetitions(list_findings(status, fleet)),
         }
-        sites = presentation.sort_sites(fleet, status.sites) if fleet else []
+        names = [name for name in (query.site, query.search) if name]
+        listed = scan.select_sites(names, query.search) if scan else None
+        sites = presentation.sort_sites(listed, status.sites) if listed else []
         if query.device or (device and query.search not in dict(sites)):
             return "device", values | {"device": device}
         if query.view in ("settings", "invalid"):
@@ -125,7 +128,7 @@ class Dashboard:
             if query.view:
                 return query.view, values
             if query.site or query.condition or query.search:
-                return "devices", values | await self._read_devices(scan.index, query)
+                return "devices", values | await self._read_devices(scan, query)
         values["facts"] = Facts(status, fleet)
         return "overview", values | await self._read_charts(status, fleet)
 
@@ -136,12 +139,13 @@ class Dashboard:
         classifier = DeviceClassifier(await read_view(self._context))
         return describe_device(device, classifier) if device else None
 
-    async def _read_devices(self, index: DeviceIndex, query: Query) -> dict[str, Any]:
-        numbers = index.find_numbers(query.site, query.condition, query.search)
+    async def _read_devices(self, scan: FleetScan, query: Query) -> dict[str, Any]:
+        has_all_ids = not query.search or await self._fleet.read_ids(scan)
+        numbers = scan.index.find_numbers(query.site, query.condition, query.search)
         devices = await self._context.devices.read_devices(numbers[query.rows].tolist())
         classifier = DeviceClassifier(await read_view(self._context))
         statuses = [describe_device(device, classifier) for device in devices]
-        return {"devices": statuses, "device_count": len(numbers)}
+        return {"devices": statuses, "device_count": len(numbers), "has_all_ids": has_all_ids}
 
     async def _read_charts(
         self, status: ClusterStatus, fleet: FleetSummary | None

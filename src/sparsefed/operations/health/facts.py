@@ -45,6 +45,11 @@ class Facts:
     def outages(self) -> list[str]:
         return [name for name, site in self.sites.items() if site.has_outage]
 
+    @property
+    def outage_count(self) -> int:
+        """Also of the sites that a large fleet's summary omits."""
+        return max(len(self.outages), self.fleet.outage_count if self.fleet else 0)
+
     def list_tiers_worse_than_persistence(self) -> list[int]:
         """Return none while the comparison with the regressions says more."""
         if self.fleet is None or self.status.is_worse_than_regression or self.is_model_new:

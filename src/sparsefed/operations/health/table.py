@@ -306,7 +306,7 @@ CONDITIONS = (
     Condition(
         "site_outage",
         NOTICE,
-        lambda facts: len(facts.outages) > 1 and len(facts.outages),
+        lambda facts: len(facts.outages) > 1 and facts.outage_count,
         "No device checks in at {value:site}.",
         "Check the uplinks and the power.",
         query={"view": "sites"},

@@ -1,117 +1,111 @@
-"""Finds devices by site, condition and part of the ID, without another scan of their records."""
+"""Finds and counts a scan's devices by site, condition and part of the ID."""
 
-import unicodedata
-from array import array
-from collections import Counter
-from collections.abc import Iterable
-from functools import cached_property
+import functools
+from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.coordinator.devices.records import DeviceRecord
+from sparsefed.coordinator.devices.totals import kernel
 from sparsefed.coordinator.devices.totals.activity import READY, Activity, DeviceState
-from sparsefed.protocol.faults import DeviceFault
+from sparsefed.coordinator.devices.totals.classification import ACTIVITIES, STATES
+from sparsefed.coordinator.devices.totals.directory import DeviceDirectory, fold_text
 
 WITH_FAULTS = "with_faults"
 OVERRUN = "overrun"
 USE_ABOVE_BUDGET = "use_above_budget"
 ZERO_UPDATE = "zero_update"
-_MARKS = (WITH_FAULTS, OVERRUN, USE_ABOVE_BUDGET, ZERO_UPDATE)
+_MARKS: dict[str, int] = {
+    WITH_FAULTS: kernel.WITH_FAULTS,
+    OVERRUN: kernel.OVERRUN,
+    USE_ABOVE_BUDGET: kernel.USE_ABOVE_BUDGET,
+    ZERO_UPDATE: kernel.ZERO_UPDATE,
+    Activity.OVER_BUDGET: kernel.OVER_BUDGET,
+}
 CONDITIONS = tuple(dict.fromkeys(map(str, (*DeviceState, *Activity, *_MARKS))))
+"""One that has the name of both a state and an activity means the state."""
 
-_BITS = {condition: 1 << index for index, condition in enumerate(CONDITIONS)}
-# A condition that has the name of both a state and an activity means the state.
-_ACTIVITY_BITS = _BITS | dict.fromkeys(DeviceState, 0)
-_NORMAL_BITS = sum(_BITS[condition] for condition in (DeviceState.ACTIVE, *READY))
-# Unicode has no decomposition for these letters.
-_BASE_LETTERS = str.maketrans(
-    {"\N{LATIN SMALL LETTER DOTLESS I}": "i", "ø": "o", "ł": "l", "đ": "d", "ð": "d", "ħ": "h"}
-    | {"æ": "ae", "œ": "oe", "þ": "th"}
-)
-_FAULT_MASK = ~int(DeviceFault.BUSY)
-_SEPARATOR = b"\xff"  # UTF-8 never has this byte.
+_COLUMNS: dict[str, int] = {
+    **{activity: kernel.FIRST_ACTIVITY + index for index, activity in enumerate(ACTIVITIES)},
+    **{state: index for index, state in enumerate(STATES)},
+    **{name: kernel.FIRST_MARK + mark for name, mark in _MARKS.items()},
+}
 
 
+@dataclass(frozen=True, eq=False)
+class SiteCounts:
+    """The devices with one condition, by the name of their site."""
+
+    counts: NDArray[np.int64]
+    site_indices: dict[str, int]
+
+    def __getitem__(self, name: str) -> int:
+        index = self.site_indices.get(name, len(self.counts))
+        return int(self.counts[index]) if index < len(self.counts) else 0
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, SiteCounts) and np.array_equal(self.counts, other.counts)
+
+    def total(self) -> int:
+        return int(self.counts.sum())
+
+
+@dataclass(frozen=True)
 class DeviceIndex:
-    """One scan's devices in the order of their numbers. Each takes 13 bytes and its ID."""
-
-    def __init__(self) -> None:
-        self._site_numbers: dict[str, int] = {}
-        self._sites = array("I")
-        self._conditions = array("Q")
-        self._ids = bytearray()
+    directory: DeviceDirectory
+    conditions: NDArray[np.uint16]
+    """By number, as `kernel` encodes them."""
+    site_sums: NDArray[np.int64]
 
     def __len__(self) -> int:
-        return len(self._sites)
+        return len(self.conditions)
 
-    def add_device(
-        self, record: DeviceRecord, state: DeviceState, activity: Activity, marks: Iterable[str]
-    ) -> None:
-        """`marks` are the device's further `CONDITIONS`."""
-        self._sites.append(
-            self._site_numbers.setdefault(record.enrollment.site, len(self._site_numbers))
-        )
-        bits = _BITS[state] | _ACTIVITY_BITS[activity]
-        for mark in marks:
-            bits |= _BITS[mark]
-        if state is DeviceState.QUARANTINED:
-            bits &= ~_BITS[Activity.UNREACHABLE]
-        if record.agent.faults & _FAULT_MASK and not record.enrollment.revoked:
-            bits |= _BITS[WITH_FAULTS]
-        self._conditions.append(bits)
-        self._ids += _encode_text(record.enrollment.device_id) + _SEPARATOR
-
-    def remove_device(self, number: int) -> None:
-        self._conditions[number] = 0
-
-    @cached_property
-    def counts(self) -> dict[str, Counter[str]]:
+    @property
+    def counts(self) -> dict[str, SiteCounts]:
         """The devices by condition and site."""
-        return {condition: self._count_by_site(condition) for condition in CONDITIONS}
-
-    def _count_by_site(self, condition: str) -> Counter[str]:
-        counts = np.bincount(np.asarray(self._sites)[self._match_condition(condition)])
-        return Counter(dict(zip(self._site_numbers, counts.tolist(), strict=False)))
+        counts = {condition: self.site_sums[:, _COLUMNS[condition]] for condition in CONDITIONS}
+        quarantined = self.site_sums[:, kernel.FIRST_MARK + kernel.UNREACHABLE_QUARANTINED]
+        counts[Activity.UNREACHABLE] = counts[Activity.UNREACHABLE] - quarantined
+        return {key: SiteCounts(item, self.directory.site_indices) for key, item in counts.items()}
 
     def find_numbers(self, site: str, condition: str, text: str) -> NDArray[np.intp]:
         """Return the numbers of the devices that match every argument that is not empty.
 
-        Active devices without another condition come last.
+        Active devices without another condition come last. `text` is searched only in the IDs that
+        the directory has read.
         """
-        mask = np.asarray(self._conditions) != 0
+        # 1 for a match, and 2 if it comes last.
+        ranks = (_match_condition(condition) * (1 + _match_normal())).astype(np.uint8)
+        ranks = ranks[self.conditions]
         if site:
-            mask &= np.asarray(self._sites) == self._site_numbers.get(site, -1)
-        if condition:
-            mask &= self._match_condition(condition)
-        if pattern := _encode_text(text):  # A lone diacritic folds to nothing.
-            mask &= self._match_text(pattern)
-        is_normal = np.asarray(self._conditions) | _NORMAL_BITS == _NORMAL_BITS
-        return np.concatenate([np.flatnonzero(mask & ~is_normal), np.flatnonzero(mask & is_normal)])
-
-    def _match_condition(self, condition: str) -> NDArray[np.bool_]:
-        return np.asarray(np.asarray(self._conditions) & _BITS[condition], np.bool_)
-
-    def _match_text(self, pattern: bytes) -> NDArray[np.bool_]:
-        ids = np.frombuffer(self._ids, np.uint8)
-        if len(pattern) >= len(ids):
-            return np.zeros(len(self._sites), bool)
-        starts = np.append(0, np.flatnonzero(ids[:-1] == _SEPARATOR[0]) + 1)
-        is_match = ids == pattern[0]
-        for offset in range(1, len(pattern)):
-            is_match[:-offset] &= ids[offset:] == pattern[offset]
-            if not is_match.any():
-                break
-        return np.logical_or.reduceat(is_match, starts)
+            site_index = self.directory.site_indices.get(site, -1)
+            ranks *= self.directory.device_sites[: len(self)] == site_index
+        if fold_text(text):  # A lone diacritic folds to nothing.
+            matches = self.directory.match_ids(text)[: len(self)]
+            ranks = ranks[: len(matches)] * matches
+        return np.concatenate([np.flatnonzero(ranks == 1), np.flatnonzero(ranks == 2)])
 
 
-def fold_text(text: str) -> str:
-    """Return `text` without letter case and diacritics, so that "zurich" matches "Zürich"."""
-    if text.isascii():
-        return text.lower()
-    letters = unicodedata.normalize("NFKD", text).casefold().translate(_BASE_LETTERS)
-    return "".join(letter for letter in letters if not unicodedata.combining(letter))
+@functools.cache
+def _match_condition(condition: str) -> NDArray[np.bool_]:
+    """Return for each encoded condition whether it includes `condition`. "" matches any device."""
+    codes, column = np.arange(2**16), _COLUMNS.get(condition)
+    if column is None:
+        is_match = codes > 0
+    elif column < kernel.FIRST_ACTIVITY:
+        is_match = codes % 2**kernel.ACTIVITY_SHIFT >> kernel.STATE_SHIFT == column
+    elif column < kernel.FIRST_MARK:
+        activities = codes % 2**kernel.MARK_SHIFT >> kernel.ACTIVITY_SHIFT
+        is_match = activities == column - kernel.FIRST_ACTIVITY
+        if condition == Activity.UNREACHABLE:
+            is_match &= ~_match_condition(DeviceState.QUARANTINED)
+    else:
+        is_match = codes >> kernel.MARK_SHIFT + column - kernel.FIRST_MARK & 1 == 1
+    return np.asarray(is_match & (codes > 0))
 
 
-def _encode_text(text: str) -> bytes:
-    return fold_text(text).encode(errors="replace")
+@functools.cache
+def _match_normal() -> NDArray[np.bool_]:
+    is_ready = np.any([_match_condition(activity) for activity in READY], axis=0)
+    has_no_mark = np.arange(2**16) >> kernel.MARK_SHIFT == 0
+    return np.asarray(_match_condition(DeviceState.ACTIVE) & is_ready & has_no_mark)

@@ -1,16 +1,33 @@
-"""Reads all device records, one scan at a time."""
+"""Reads the summary rows of all devices, one scan at a time."""
 
 import asyncio
+import math
 import time
+from collections.abc import Callable
+from functools import partial
+from typing import Any, TypeVar
 
-from sparsefed.coordinator.devices.totals.summary import FleetScan
+import numpy as np
+from numpy.typing import NDArray
+
+from sparsefed.coordinator.devices.table import RecordTable, TableUnavailableError
+from sparsefed.coordinator.devices.totals import kernel
+from sparsefed.coordinator.devices.totals.directory import DeviceDirectory
+from sparsefed.coordinator.devices.totals.scan import SAMPLE_SIZE, FleetScan
 from sparsefed.coordinator.models.records import Head
 from sparsefed.coordinator.state.cluster_secrets import read_secrets
 from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.surges import AlarmSums
 from sparsefed.coordinator.state.view import ClusterView
 
+ResultT = TypeVar("ResultT")
+
+COMPILED_DEVICE_COUNT = 50_000
+"""From here on, a scan in Python would take about a second."""
 # A page occupies the event loop, which the leader shares, for about 15 ms.
-_PAGE_SIZE = 1024
+_PAGE_SIZE, _COMPILED_PAGE_SIZE = 1024, 32_768
+# The alarm counts of a sampled fleet take most of a second to read, and cover a week.
+_ALARM_REUSE_SECONDS = 300.0
 _POLL_WAIT_SECONDS = 2.0
 _POLL_EXPIRY_SECONDS = 60.0
 
@@ -24,6 +41,8 @@ class FleetScanner:
         self._polled_task: asyncio.Task[FleetScan] | None = None
         self._polled_end_time = 0.0
         self._searched_version = self._rollback_version = self._reset_version = 0
+        self._directory = DeviceDirectory()
+        self._alarms: tuple[FleetScan | None, float, AlarmSums] = None, -math.inf, AlarmSums()
         self.latest: FleetScan | None = None
         self.start_time = self.end_time = 0.0
         """The monotonic times of `latest`."""
@@ -42,21 +61,68 @@ class FleetScanner:
         return task.result()
 
     async def scan(self, view: ClusterView) -> FleetScan:
-        """Read every record, and classify it at the time and with the settings of `view`."""
+        """Read every row, and classify it at the time and with the settings of `view`."""
         async with self._lock:
-            start_time = time.monotonic()
-            generation = (await read_secrets(self._context)).generation
-            scan = FleetScan(view, generation, await self._find_rollback_version(view.head))
-            scan.untrained_version = max(
-                self._reset_version, view.head.version - view.head.model_age
-            )
-            for start in range(0, sum(view.control.device_counts.values()), _PAGE_SIZE):
-                for record in await self._context.devices.scan_range(
-                    range(start, start + _PAGE_SIZE)
-                ):
-                    scan.add_device(record)
+            start_time, context, head = time.monotonic(), self._context, view.head
+            generation = (await read_secrets(context)).generation
+            rollback_version = await self._find_rollback_version(head)
+            untrained_version = max(self._reset_version, head.version - head.model_age)
+            header = await context.log.read(RecordTable.read_header)
+            if header.load_id != self._directory.load_id:
+                self._directory = DeviceDirectory(header.load_id)
+            scan = FleetScan(view, self._directory, generation, rollback_version, untrained_version)
+            if scan.device_count < COMPILED_DEVICE_COUNT:
+                await self._add_devices(scan, _PAGE_SIZE, kernel.add_rows_in_python)
+            else:
+                add_rows = await asyncio.to_thread(kernel.compile_kernel)
+                await asyncio.to_thread(scan.prepare_kernel, add_rows)
+                await self._add_devices(scan, _COMPILED_PAGE_SIZE, add_rows)
             self.latest, self.start_time, self.end_time = scan, start_time, time.monotonic()
             return scan
+
+    async def read_alarm_sums(self, scan: FleetScan) -> AlarmSums:
+        """Return those of the sampled devices of `scan`."""
+        last_scan, last_time, sums = self._alarms
+        is_recent = time.monotonic() < last_time + _ALARM_REUSE_SECONDS
+        if scan is not last_scan and not (is_recent and scan.device_count > SAMPLE_SIZE):
+            numbers, sums = scan.list_surge_reporters(), AlarmSums()
+            for start in range(0, len(numbers), _PAGE_SIZE):
+                page = await self._context.devices.read_optional(
+                    numbers[start : start + _PAGE_SIZE]
+                )
+                for device in filter(None, page):
+                    sums.add_report(device.record.progress.surge_report, scan.view.clock.day)
+            self._alarms = scan, time.monotonic(), sums
+        return sums
+
+    async def read_ids(self, scan: FleetScan) -> None:
+        """Let `scan.index` search all IDs. Each is read only once."""
+        directory = scan.directory
+        while (count := min(scan.device_count - directory.id_count, 4 * _PAGE_SIZE)) > 0:
+            await self._read_table(directory, partial(directory.add_ids, count=count))
+
+    async def _add_devices(self, scan: FleetScan, page_size: int, add_rows: kernel.Kernel) -> None:
+        def read_page(table: RecordTable, start: int) -> tuple[NDArray[Any], NDArray[np.uint32]]:
+            rows = table.read_summaries(range(start, min(start + page_size, scan.device_count)))
+            return rows, scan.directory.find_sites(table, start, rows)
+
+        for start in range(0, scan.device_count, page_size):
+            rows, sites = await self._read_table(scan.directory, partial(read_page, start=start))
+            scan.add_rows(start, rows, sites, add_rows)
+
+    async def _read_table(
+        self, directory: DeviceDirectory, read: Callable[[RecordTable], ResultT]
+    ) -> ResultT:
+        """Yield to the event loop, and read the table of `directory` without the log's tail."""
+
+        def read_same_table(table: RecordTable) -> ResultT:
+            if table.read_header().load_id != directory.load_id:
+                raise TableUnavailableError("the device table was rebuilt during a scan")
+            return read(table)
+
+        await asyncio.sleep(0)
+        position = self._context.log.table.get_position()
+        return await self._context.log.read(read_same_table, position.batch_id if position else 0)
 
     async def _run_polled_scan(self, view: ClusterView) -> FleetScan:
         scan = await self.scan(view)
