@@ -5,8 +5,8 @@ import dataclasses
 import pytest
 
 from sparsefed.coordinator.clock.wall_clock import compute_clock
-from sparsefed.coordinator.devices.records import Contact, DeviceRecord, Enrollment
-from sparsefed.coordinator.devices.totals.summary import FleetScan
+from sparsefed.coordinator.devices.records import Contact
+from sparsefed.coordinator.devices.totals.scanner import FleetScanner
 from sparsefed.coordinator.fleet.records import Clock
 from sparsefed.coordinator.state.cluster_time import ClockReading
 from sparsefed.coordinator.state.view import read_view
@@ -48,21 +48,18 @@ async def test_earlier_outage_explains_no_later_check_in(tmp_path, due_seconds, 
 
 
 async def assert_activity(tmp_path, leader_seconds, end, due_seconds, activity):
-    context = (await CoordinatorHarness.create(tmp_path)).context
-    view = await read_view(context)
-    await context.metadata.close()
+    harness = await CoordinatorHarness.create(tmp_path, tiers=(128,))
+    view = await read_view(context := harness.context)
     clock = Clock(view.clock.day)
     for seconds in (0, *leader_seconds):
         reading = ClockReading(boot_id="boot", uptime=seconds, wall_time=view.time + seconds)
         clock = compute_clock(clock, {"node0": reading})
-    scan = FleetScan(dataclasses.replace(view, clock=clock, time=view.time + end), 0, 0)
     due_time = view.time + due_seconds
     contact = Contact(due_time - 5, 0, 1, 0, next_check_in=due_time, round_seconds=5)
-    scan.add_device(
-        DeviceRecord(Enrollment("a", "Oslo", 128, 0, enrollment_id=1)).replace_progress(
-            contact=contact
-        )
-    )
+    await harness.change_record(harness.devices[0], contact=contact)
+    view = dataclasses.replace(view, clock=clock, time=view.time + end)
+    scan = await FleetScanner(context).scan(view)
+    await context.metadata.close()
 
     assert scan.summary.total.activities == {activity: 1}
-    assert scan.summary.sites["Oslo"].has_outage == (activity == "unreachable")
+    assert scan.summary.sites["site"].has_outage == (activity == "unreachable")

@@ -13,6 +13,7 @@ from sparsefed.coordinator.state.view import read_view
 from sparsefed.errors import InputError
 from sparsefed.operations.enrollment import EnrollmentRequest, InventoryRow, Registrar
 from sparsefed.operations.fleet import FleetMonitor
+from sparsefed.storage.blob_directory import LocalBlobStore
 from sparsefed.storage.sqlite_store import SqliteStore
 from tests.support.coordinator_harness import store_cluster_secret
 from tests.support.operated_cluster import MANIFEST, SETTINGS, START_TIME
@@ -25,7 +26,8 @@ DEVICE_IDS = ["a", "b", "c"]
 @pytest.fixture
 async def context(tmp_path):
     metadata = SqliteStore(tmp_path / "metadata.sqlite")
-    context = CoordinatorContext("node0", MANIFEST, metadata, None, tmp_path)
+    blobs = LocalBlobStore(tmp_path / "blobs")
+    context = CoordinatorContext("node0", MANIFEST, metadata, blobs, tmp_path / "cache")
     await store_cluster_secret(metadata)
     await context.model.register_model(b"digest")
     await initialize_cluster(context, SETTINGS, START_TIME)

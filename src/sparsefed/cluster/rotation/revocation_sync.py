@@ -2,6 +2,7 @@
 
 import asyncio
 
+import numpy as np
 import structlog
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig
@@ -14,14 +15,15 @@ from sparsefed.coordinator.devices.revocations import (
     read_pages,
 )
 from sparsefed.coordinator.devices.store import DeviceStore
+from sparsefed.coordinator.devices.summary_row import REVOKED
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.errors import InputError
-from sparsefed.operations.registry import DEVICE_PAGE_SIZE
 from sparsefed.storage.metadata import Entry, MetadataStore
 from sparsefed.storage.watches import repeat_on_change
 
 _SCAN_KEY = "cluster/revocations-scanned"
 """Exists once the devices that releases before 0.3.1 have revoked are recorded."""
+_PAGE_SIZE = 8192
 
 _logger = structlog.get_logger()
 
@@ -61,10 +63,10 @@ async def maintain_revocation_files(config: ClusterConfig, context: CoordinatorC
 
 async def _record_revoked_devices(metadata: MetadataStore, store: DeviceStore) -> None:
     first_number = 0
-    while devices := await store.read_range(range(first_number, first_number + DEVICE_PAGE_SIZE)):
-        if records := {
-            item.number: item.record for item in devices if item.record.enrollment.revoked
-        }:
+    while len(rows := await store.read_summaries(range(first_number, first_number + _PAGE_SIZE))):
+        numbers = first_number + np.flatnonzero(rows["flags"] & REVOKED)
+        if devices := await store.read_devices(numbers.tolist()):
+            records = {device.number: device.record for device in devices}
             await metadata.transact({}, create_revocation_puts(records))
-        first_number += DEVICE_PAGE_SIZE
+        first_number += _PAGE_SIZE
     await metadata.transact({_SCAN_KEY: 0}, {_SCAN_KEY: b""})

@@ -46,7 +46,7 @@ class _Codes(Protocol):
 
 def _number_members(members: Iterable[Enum]) -> _Codes:
     names = [member.name for member in members]
-    return cast(_Codes, namedtuple("Codes", names)(*range(len(names))))  # type: ignore[misc]
+    return cast(_Codes, namedtuple("Codes", names)(*range(len(names))))
 
 
 STATES, ACTIVITIES = tuple(DeviceState), tuple(Activity)
@@ -63,7 +63,7 @@ class Criteria(NamedTuple):
     day_start: float
     version: int
     model_version: int
-    round_seconds: int
+    round_seconds: float
     interval_seconds: int
     upload_bytes: int
     round_start: float
@@ -93,7 +93,7 @@ def create_criteria(view: ClusterView) -> Criteria:
         day_start=float(get_day_start(view.clock)),
         version=view.head.version,
         model_version=view.head.model_version,
-        round_seconds=plan.round_seconds,
+        round_seconds=float(plan.round_seconds),
         interval_seconds=view.control.interval_seconds,
         upload_bytes=plan.shells[-1].upload_bytes,
         round_start=schedule.get_slot_start(slot) - _SLOT_TOLERANCE_SECONDS,
@@ -243,7 +243,7 @@ def _is_overdue(row: SummaryRow, criteria: Criteria, expected_time: float) -> bo
     return criteria.time > expected_time + _get_grace_seconds(row, criteria)
 
 
-def _get_grace_seconds(row: SummaryRow, criteria: Criteria) -> int:
+def _get_grace_seconds(row: SummaryRow, criteria: Criteria) -> float:
     round_count = _BUSY_SILENCE_ROUND_COUNT if row.faults & BUSY_BIT else _SILENCE_ROUND_COUNT
     return round_count * (row.round_seconds or criteria.round_seconds)
 

@@ -119,7 +119,7 @@ def add_rows_in_python(
     # Python accesses tuples and memory views several times faster than NumPy's scalars.
     items = list(map(SummaryRow._make, rows[list(SummaryRow._fields)].tolist()))
     site_rules = list(map(SiteRule._make, sites.tolist()))
-    views = Counters(*map(memoryview, counters))
+    views = Counters(*(array.data for array in counters))
     _add_rows(items, site_indices.tolist(), criteria, rules, site_rules, views)
 
 
@@ -141,7 +141,7 @@ def compile_kernel() -> Kernel:
         slack.compute_segment_bytes,
         slack.count_retransmissions,
     ):
-        register_jitable(forceinline=True, error_model="numpy")(function)  # type: ignore[no-untyped-call]
+        register_jitable(forceinline=True, error_model="numpy")(function)
     compiled: Any = numba.njit(_add_rows, nogil=True, error_model="numpy")
 
     def add_rows(
@@ -152,7 +152,7 @@ def compile_kernel() -> Kernel:
         sites: NDArray[Any],
         counters: Counters,
     ) -> None:
-        rows, records = rows.view(), map(_convert_to_record, (criteria, rules))
+        rows, records = rows.view(), (_convert_to_record(criteria), _convert_to_record(rules))
         rows.flags.writeable = False  # Numba would compile again for the other kind of array.
         compiled(rows, site_indices, *records, sites, counters)
 

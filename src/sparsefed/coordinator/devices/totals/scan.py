@@ -281,7 +281,7 @@ class FleetScan:
         self, names: Collection[str] = (), text: str = "", limit: float = LISTED_SITE_COUNT
     ) -> dict[str, GroupSummary]:
         sums, all_names = self._sums[len(TIERS) :], self.directory.site_names
-        is_listed = sums[:, : len(STATES)].any(axis=1)
+        is_listed = np.asarray(sums[:, : len(STATES)].any(axis=1))
         has_devices = is_listed.copy()
         if pattern := fold_text(text):
             is_listed &= [pattern in fold_text(name) for name in all_names[: len(sums)]]
