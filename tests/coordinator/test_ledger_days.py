@@ -1,7 +1,7 @@
 """Check-ins that repeat an earlier one: duplicates, and devices whose state has gone back."""
 
 from sparsefed.budget.costs import CONTACT_OVERHEAD_BYTES
-from sparsefed.coordinator.devices.totals.activity import DeviceClassifier
+from sparsefed.coordinator.devices.totals.classification import DeviceClassifier
 from sparsefed.operations.device_status import describe_device
 from sparsefed.protocol.messages import Action
 from sparsefed.units import SECONDS_PER_DAY

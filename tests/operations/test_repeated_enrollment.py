@@ -4,7 +4,6 @@ import itertools
 
 import pytest
 
-from sparsefed.coordinator.migration.devices import get_device_key
 from sparsefed.device.service import open_agent
 from sparsefed.operations.enrollment import EnrollmentRequest, InventoryRow, Registrar
 from tests.support.coordinator_harness import CoordinatorHarness
@@ -68,8 +67,9 @@ async def test_site_change_ends_although_gateways_keep_writing_records(tmp_path,
     async def transact_after_a_check_in(*arguments):
         attempt = next(attempts)
         assert attempt < 100
-        (entry,) = await metadata.read([get_device_key(attempt * 7 % 16)])
-        await transact({}, {entry.key: entry.value})
+        with monkeypatch.context() as patch:
+            patch.setattr(metadata, "transact", transact)
+            await harness.change_record(harness.devices[attempt * 7 % 16], due_time=attempt)
         return await transact(*arguments)
 
     records = [await harness.read_record(device) for device in harness.devices]

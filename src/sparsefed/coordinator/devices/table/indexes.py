@@ -19,8 +19,8 @@ class Outcome(NamedTuple):
 
 
 def encode_names(hashes: NDArray[np.uint32], numbers: NDArray[np.uint64]) -> bytes:
-    items: NDArray[np.uint64] = hashes.astype(np.uint64) << 32 | numbers
-    return items[hashes != 0].astype("<u8").tobytes()
+    items = hashes.astype(np.uint64) << np.uint64(32) | numbers
+    return bytes(items[hashes != 0].astype("<u8").data)
 
 
 def encode_outcomes(outcomes: Mapping[int, Outcome]) -> bytes:
