@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Checks record_log.pml exhaustively, and that it fails without each rule. Needs spin and cc.
+# Checks both models exhaustively, and that they fail without each rule. Needs spin and cc.
 set -euo pipefail
 shopt -s inherit_errexit
-model=$(realpath "$(dirname "$0")/record_log.pml")
+model_directory=$(realpath "$(dirname "$0")")
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 cd "$work_directory"
@@ -20,6 +20,13 @@ count_violations() {
     sed -n 's/.*errors: //p' report.txt
 }
 
+model=$model_directory/pages_and_claims.pml
+for rule in $(grep -o 'WITHOUT_[A-Z_]\+' "$model" | sort -u); do
+    [[ $(count_violations "-D$rule") == 1 ]] || { echo "$rule gives no violation" >&2; exit 1; }
+done
+[[ $(count_violations) == 0 ]]
+
+model=$model_directory/record_log.pml
 two_devices=(-DDEVICE_COUNT=2 -DSEQUENCE_COUNT=1)
 two_versions=(-DDEVICE_COUNT=1 -DSEQUENCE_COUNT=2)
 for rule in $(grep -o 'WITHOUT_[A-Z_]\+' "$model" | sort -u); do
