@@ -6,6 +6,7 @@ It needs the package `lmdb`. Devices are enrolled, and each is then rewritten on
 of an active device, in the strided order of a fleet's rounds. Times are CPU seconds.
 """
 
+import gc
 import os
 import random
 import shutil
@@ -15,12 +16,14 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from sparsefed.cluster.services.supervisor import GARBAGE_COLLECTION_THRESHOLD
 from sparsefed.coordinator.devices import records
 from sparsefed.coordinator.devices.log_format import CHUNK_SIZE, Position, Rows
 from sparsefed.coordinator.devices.names import hash_device_id
 from sparsefed.protocol.messages import Part, Reason, Verdict
 
 BATCH_SIZE = 32
+gc.set_threshold(GARBAGE_COLLECTION_THRESHOLD)
 kind, directory, device_count = sys.argv[1], Path(sys.argv[2]), int(sys.argv[3])
 if kind == "lmdb":
     from experiments.device_table.lmdb_table import RecordTable

@@ -30,8 +30,6 @@ from sparsefed.storage.metadata import KeyRange, MetadataStore, get_key_range, g
 from sparsefed.storage.store_wrapper import StoreWrapper
 
 RETAINED_CHANGE_COUNT = 1024
-GUARD_OPERATION_COUNT = 3
-"""The writes that a guard adds to a transaction."""
 FIRST_ID = "0-0"
 CONNECTION_CHANGE_ID = web.RequestKey[Awaitable[str]]("connection_change_id")
 """The ID of a change that precedes the request, from `connection_order`."""

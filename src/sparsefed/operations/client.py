@@ -192,18 +192,17 @@ class OperatorClient:
             )
             for batch in batches
         ]
-        self.check_enrollments(requests)
+        for request in requests if self.needs_enrollment_check(requests) else ():
+            self.send_enrollment(replace(request, is_dry_run=True))
         for request in requests:
             response = self.send_enrollment(request)
             credentials.update(_create_credentials(request, response))
             report_moves(response.moved_ids)
         return [credentials[row.device_id] for row in inventory if row.device_id in credentials]
 
-    def check_enrollments(self, requests: Sequence[EnrollmentRequest]) -> None:
-        """Raise the error of any of `requests` before the first of them changes a device."""
-        if len(requests) > 1 and self.get_status().device_count:
-            for request in requests:
-                self.send_enrollment(replace(request, is_dry_run=True))
+    def needs_enrollment_check(self, requests: Sequence[EnrollmentRequest]) -> bool:
+        """Return whether one of `requests` could be refused after another has taken effect."""
+        return len(requests) > 1 and self.get_status().device_count > 0
 
     def send_enrollment(self, body: EnrollmentRequest) -> EnrollmentResponse:
         path = "/v1/devices/enroll"

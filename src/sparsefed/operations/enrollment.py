@@ -30,7 +30,6 @@ from sparsefed.coordinator.state.site_budgets import check_sites_after_change
 from sparsefed.coordinator.state.transactions import RecordQuery, Transaction
 from sparsefed.coordinator.state.view import ClusterView, read_view_with
 from sparsefed.errors import InputError
-from sparsefed.operations.change_guard import GUARD_OPERATION_COUNT
 from sparsefed.operations.registry import (
     change_devices,
 )
@@ -43,14 +42,12 @@ from sparsefed.protocol.credentials import (
 )
 from sparsefed.protocol.messages import DIGEST_BYTES, compute_digest
 from sparsefed.protocol.tiers import TIERS
-from sparsefed.storage.metadata import MAXIMUM_OPERATION_COUNT, Entry, MetadataStore
+from sparsefed.storage.metadata import Entry, MetadataStore
 
 BATCH_SIZE = 1000
-"""The devices that always fit one request. Each takes up to two of a transaction's writes."""
-FACTORY_BATCH_SIZE = BATCH_SIZE // 2
-"""The same for devices with a factory key, which take up to four writes."""
+"""The devices of one request."""
 LARGE_BATCH_SIZE = 2 * BATCH_SIZE
-"""The same if no unit is replaced."""
+"""The same for an enrollment."""
 MAXIMUM_NAME_BYTES = 80
 
 _BATCH_LIMIT = msgspec.Meta(max_length=LARGE_BATCH_SIZE)
@@ -289,10 +286,6 @@ class Registrar:
         if request.is_dry_run:
             return _EnrollmentResult({}, batch.report)
         transaction = batch.create_transaction(context)
-        if len(transaction.puts) + GUARD_OPERATION_COUNT > MAXIMUM_OPERATION_COUNT:
-            raise InputError(
-                f"the request is too large; send {FACTORY_BATCH_SIZE} devices at a time"
-            )
         devices, store = batch.list_writes(), context.replace_metadata(metadata).devices
         if (devices or transaction.puts) and not await store.write_records(devices, transaction):
             # Gateways keep writing device records, so many of them may never be unchanged at once.

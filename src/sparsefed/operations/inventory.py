@@ -1,6 +1,9 @@
 """Reads inventory CSV files."""
 
+import functools
+import gc
 import re
+import sys
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -47,6 +50,7 @@ _SPREADSHEET_DIGIT_COUNT = 15
 _MAXIMUM_QUOTED_LENGTH = 15  # Shorter than any factory key.
 
 
+@functools.lru_cache(64)
 def parse_tier(text: str) -> int:
     match = _TIER_PATTERN.fullmatch(text)
     if match is None or int(match[1]) not in TIERS:
@@ -61,13 +65,13 @@ def _quote_cell(text: str) -> str:
 
 def read_inventory(path: Path) -> list[InventoryRow]:
     """Return the distinct devices of a file with the columns device_id, site and tier."""
-    with _prefix_errors(str(path)):
+    with _prefix_errors(str(path)), _pause_garbage_collection():
         return _parse_rows(read_cells(path, _ALL_COLUMNS))
 
 
 def read_factory_inventory(path: Path) -> tuple[list[InventoryRow], dict[str, bytes]]:
     """Like `read_inventory`, and also return the digest of each device's factory_key, by ID."""
-    with _prefix_errors(str(path)):
+    with _prefix_errors(str(path)), _pause_garbage_collection():
         lines = read_cells(path, _FACTORY_COLUMNS)
         digests: dict[str, bytes] = {}
         device_ids: dict[bytes, str] = {}
@@ -85,10 +89,13 @@ def read_factory_inventory(path: Path) -> tuple[list[InventoryRow], dict[str, by
 def _parse_rows(lines: list[tuple[int, list[str]]]) -> list[InventoryRow]:
     rows = []
     for line_number, (device_id, site, tier, *_) in lines:
-        with _prefix_errors(f"line {line_number}"):
-            rows.append(InventoryRow(device_id, site, parse_tier(tier)))
-            check_inventory_row(rows[-1])
-    return deduplicate_inventory(rows)
+        try:  # `_prefix_errors` would take as long as the checks.
+            rows.append(row := InventoryRow(device_id, sys.intern(site), parse_tier(tier)))
+            check_inventory_row(row)
+        except InputError as error:
+            raise InputError(f"line {line_number}: {error}") from error
+    is_distinct = len({row.device_id for row in rows}) == len(rows)
+    return rows if is_distinct else deduplicate_inventory(rows)
 
 
 def read_device_ids(path: Path) -> list[str]:
@@ -108,6 +115,18 @@ def read_key_digests(path: Path) -> set[tuple[str, bytes]]:
                 check_factory_key(key, path)
                 digests.add((device_id, compute_factory_key_digest(key)))
     return digests
+
+
+@contextmanager
+def _pause_garbage_collection() -> Iterator[None]:
+    """Collections would visit the rows of a large file again and again, and free none."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
 
 
 @contextmanager
@@ -154,7 +173,7 @@ def read_cells(
                 if _is_repeated_header(header, lines[line_number - 1], columns):
                     continue
         cells = [row[index] for index in indices]
-        with _prefix_errors(f"line {line_number}"):
+        try:
             _check_cells(checked_columns, cells[: len(checked_columns)])
             for index, values in hardware_values.items():
                 if row[index] and values.setdefault(cells[0], row[index]) != row[index]:
@@ -167,6 +186,8 @@ def read_cells(
                     "the first cell may be a value or a comment; start a comment with '# ', "
                     "or move another column to the front"
                 )
+        except InputError as error:
+            raise InputError(f"line {line_number}: {error}") from error
         rows.append((line_number, cells))
     if not rows:
         raise InputError("the file has a header but no devices")
@@ -189,6 +210,8 @@ def _is_repeated_header(header: Header, line: str, columns: RequiredColumns) -> 
 
 
 def _check_cells(columns: RequiredColumns, cells: list[str]) -> None:
+    if all(cells) and not any(map(_DAMAGED_VALUE.fullmatch, cells)):
+        return
     for name, cell in zip(columns, cells, strict=True):
         if not cell:
             raise InputError(f"{name} is empty")

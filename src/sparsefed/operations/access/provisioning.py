@@ -11,7 +11,6 @@ from sparsefed.coordinator.devices.revocations import Revocation, RevocationInde
 from sparsefed.errors import InputError
 from sparsefed.operations.client import OperatorClient
 from sparsefed.operations.enrollment import (
-    FACTORY_BATCH_SIZE,
     LARGE_BATCH_SIZE,
     EnrollmentRequest,
     InventoryRow,
@@ -48,7 +47,6 @@ def provision_devices(
     index = RevocationIndex(revocations)
     # A row that is already registered is sent too, because it supersedes a delayed request.
     rows = interleave_sites(rows)
-    size = FACTORY_BATCH_SIZE if replace_units else LARGE_BATCH_SIZE
 
     def create_request(batch: list[InventoryRow]) -> EnrollmentRequest:
         digests = {row.device_id: key_digests[row.device_id] for row in batch}
@@ -60,15 +58,20 @@ def provision_devices(
             rename_sites=rename_sites,
         ).add_revocations(index)
 
-    requests = [create_request(rows[start : start + size]) for start in range(0, len(rows), size)]
-    client.check_enrollments(requests)
+    starts = range(0, len(rows), LARGE_BATCH_SIZE)
+    requests = [create_request(rows[start : start + LARGE_BATCH_SIZE]) for start in starts]
+    if client.needs_enrollment_check(requests):
+        dry_runs = (replace(request, is_dry_run=True) for request in requests)
+        for _ in send_in_parallel(client, OperatorClient.send_enrollment, dry_runs, range(3)):
+            pass
     # The repeat of a request whose response is lost finds the keys valid, and reports no reuse.
     checks = [replace(item, is_dry_run=True) for item in requests if item.revoked_key_digests]
     expected_ids = {name for item in checks for name in client.send_enrollment(item).reused_key_ids}
-    skipped_ids, reused_key_ids, moved_ids = {row.device_id for row in rows}, [], []
+    skipped_ids, reused_key_ids, moved_ids = list[str](), [], []
     # The transactions of several nodes would conflict, but one node parses a request meanwhile.
-    for response in send_in_parallel(client, OperatorClient.send_enrollment, requests, (0, 0)):
-        skipped_ids.difference_update(response.secrets)
+    responses = send_in_parallel(client, OperatorClient.send_enrollment, requests, (0, 0))
+    for request, response in zip(requests, responses, strict=True):
+        skipped_ids += request.factory_key_digests.keys() - response.secrets.keys()
         moved_ids += response.moved_ids
         reused_key_ids += sorted(
             (expected_ids & response.secrets.keys()).union(response.reused_key_ids)

@@ -26,6 +26,9 @@ from sparsefed.coordinator.devices.table.slots import (
 
 # It covers the layout, so that a table of another one counts as not loaded.
 _CHECKSUM_SEED = zlib.crc32(f"1 {ROW_DTYPE.descr} {SLOT_BYTES}".encode())
+# Linux caches a large write or read-ahead in folios of up to 2 MiB. On ext4, each later write to
+# such a folio then takes 30 microseconds instead of 3.
+_WRITE_BYTES = 65_536
 _HEADER_BYTES = 256
 _HEADER_READ_COUNT, _HEADER_RETRY_SECONDS = 5, 0.01
 
@@ -65,6 +68,8 @@ class TableFile:
         except OSError as error:
             raise self._convert_error(error) from error
         weakref.finalize(self, os.close, self.descriptor)
+        if hasattr(os, "posix_fadvise"):
+            os.posix_fadvise(self.descriptor, 0, 0, os.POSIX_FADV_RANDOM)
 
     def get_size(self) -> int:
         return os.fstat(self.descriptor).st_size
@@ -76,10 +81,20 @@ class TableFile:
         except OSError as error:
             raise self._convert_error(error) from error
 
+    def read_items(self, indices: Sequence[int], size: int) -> list[bytes]:
+        if isinstance(indices, range) and indices.step == 1:
+            data = self.read(indices.start * size, len(indices) * size)
+            return list(np.frombuffer(data, f"V{size}").tolist())
+        try:
+            return [os.pread(self.descriptor, size, i * size).ljust(size, b"\0") for i in indices]
+        except OSError as error:
+            raise self._convert_error(error) from error
+
     def write(self, offset: int, data: bytes) -> None:
         try:
-            while (size := os.pwrite(self.descriptor, data, offset)) < len(data):
-                offset, data = offset + size, data[size:]
+            size = 0
+            while size < len(data):
+                size += os.pwrite(self.descriptor, data[size : size + _WRITE_BYTES], offset + size)
         except OSError as error:
             raise self._convert_error(error) from error
 
@@ -91,8 +106,7 @@ class TableFile:
 
     def append(self, contents: Contents, data: bytes) -> Contents:
         """Write `data` after `contents`. It is committed once the header has the result."""
-        if data:
-            self.write(contents.size, data)
+        self.write(contents.size, data)
         return Contents(contents.size + len(data), zlib.crc32(data, contents.checksum))
 
     def read_appended(self, known: Contents, contents: Contents) -> bytes:
@@ -114,6 +128,7 @@ class TableFiles:
             raise TableUnavailableError(f"cannot create {directory}: {error.strerror}") from error
         self._files: list[TableFile] = []
         self._directory = directory
+        self._last_header: tuple[bytes, Header | None] = b"", None
         self.header, self.journal, self.undo = map(self._open, ["header", "journal", "undo"])
         self._rows, self._slots, self._overflow = map(self._open, ["rows", "slots", "overflow"])
         self.names = self._open("ids"), self._open("keys")
@@ -127,8 +142,11 @@ class TableFiles:
         """Return None if the table is not loaded, or its header is damaged."""
         for _ in range(_HEADER_READ_COUNT):
             data = self.header.read(0, _HEADER_BYTES)
+            if data == self._last_header[0]:
+                return self._last_header[1]
             if zlib.crc32(data[4:], _CHECKSUM_SEED) == int.from_bytes(data[:4]):
-                return _HEADER_DECODER.decode(data[5 : 5 + data[4]])
+                self._last_header = data, (header := _HEADER_DECODER.decode(data[5 : 5 + data[4]]))
+                return header
             if not any(data):
                 break
             time.sleep(_HEADER_RETRY_SECONDS)  # A read can overlap a write.
@@ -147,12 +165,8 @@ class TableFiles:
 
     def read_records(self, numbers: Sequence[int]) -> list[StoredRecord]:
         """The results are not verified."""
-        if isinstance(numbers, range) and numbers.step == 1:
-            rows = _read_items(self._rows, numbers, ROW_BYTES)
-            slots = _read_items(self._slots, numbers, SLOT_BYTES)
-        else:
-            rows = [self._rows.read(number * ROW_BYTES, ROW_BYTES) for number in numbers]
-            slots = [self._slots.read(number * SLOT_BYTES, SLOT_BYTES) for number in numbers]
+        rows = self._rows.read_items(numbers, ROW_BYTES)
+        slots = self._slots.read_items(numbers, SLOT_BYTES)
         overflows = [
             self._overflow.read(offset, size) if size > 0 else b""
             for offset, size in map(get_overflow_extent, slots)
@@ -161,11 +175,11 @@ class TableFiles:
 
     def write_records(self, records: Mapping[int, StoredRecord]) -> None:
         numbers, start = sorted(records), 0
+        rows, slots = ([records[number][part] for number in numbers] for part in range(2))
         for stop, number in enumerate(numbers, 1):
             if number + 1 not in records:  # Consecutive records share their system calls.
-                run = [records[item] for item in numbers[start:stop]]
-                self._rows.write(numbers[start] * ROW_BYTES, b"".join([r[0] for r in run]))
-                self._slots.write(numbers[start] * SLOT_BYTES, b"".join([r[1] for r in run]))
+                self._rows.write(numbers[start] * ROW_BYTES, b"".join(rows[start:stop]))
+                self._slots.write(numbers[start] * SLOT_BYTES, b"".join(slots[start:stop]))
                 start = stop
         for _, slot, overflow in records.values():
             if overflow:
@@ -182,9 +196,3 @@ class TableFiles:
     def _open(self, name: str) -> TableFile:
         self._files.append(TableFile(self._directory / name))
         return self._files[-1]
-
-
-def _read_items(file: TableFile, numbers: range, size: int) -> list[bytes]:
-    data = file.read(numbers.start * size, len(numbers) * size)
-    items: list[bytes] = np.frombuffer(data, f"V{size}").tolist()
-    return items
