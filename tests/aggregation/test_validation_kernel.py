@@ -1,7 +1,11 @@
 import numpy as np
 import pytest
 
-from sparsefed.aggregation.validation_kernel import compile_validation, compute_update_norm
+from sparsefed.aggregation.validation_kernel import (
+    compile_validation,
+    compute_update_norm,
+    decode_prefix,
+)
 from sparsefed.compression import codec
 
 SIZE = 2 * codec.BLOCK_SIZE + 100
@@ -46,3 +50,14 @@ def test_kernel_agrees_with_the_codec_after_every_flip_and_truncation(seed):
                 compute_update_norm(variant, SIZE)
         else:
             assert compute_update_norm(variant, SIZE) == pytest.approx(expected, rel=1e-14)
+
+
+@pytest.mark.parametrize("magnitude_count", [1, 3])
+def test_prefix_equals_that_of_the_dense_update(magnitude_count):
+    for seed in range(40):
+        payload = generate_payload(generator := np.random.default_rng(seed), magnitude_count)
+        codec.add_payload(dense := np.zeros(SIZE, np.int64), payload)
+        size = int(generator.choice(np.flatnonzero(dense))) + seed % 2
+        indices, values = decode_prefix(payload, size)
+        assert indices.tolist() == np.flatnonzero(dense[:size]).tolist()
+        assert values.tolist() == dense[indices].astype(np.float32).tolist()

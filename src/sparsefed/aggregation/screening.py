@@ -11,7 +11,7 @@ from typing import Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.compression.blocks import parse_blocks
+from sparsefed.aggregation.validation_kernel import decode_prefix
 
 # Only this prefix of the narrowest slice is decoded, which bounds the cost for any model.
 _MAXIMUM_INDEX_COUNT = 1 << 17
@@ -80,6 +80,7 @@ class UpdateScreen:
         size = min(narrowest_slice_size, _MAXIMUM_INDEX_COUNT)
         self._minimum_value_count = min(_MINIMUM_VALUE_COUNT, math.ceil(_MINIMUM_DENSITY * size))
         self._direction = np.zeros(size, np.float32)
+        self._direction_norm = np.linalg.norm(self._direction)
         self._index_weights = np.zeros(size, np.float32)
         self._mean_weight = 0.0
         self._next_weight = 1.0
@@ -111,7 +112,7 @@ class UpdateScreen:
         is_sampled = self._update_count % sampling_interval == 0 or not has_history
         if not (is_sampled or is_large):
             return Assessment(None, b"")
-        indices, values = _decode_prefix(payload, len(self._direction))
+        indices, values = decode_prefix(payload, len(self._direction))
         if len(indices) < self._minimum_value_count:
             return Assessment(None, b"")
         values /= np.linalg.norm(values)
@@ -119,7 +120,7 @@ class UpdateScreen:
         measurement = _Measurement(
             norm_share,
             float(self._index_weights[indices].mean()) / (self._mean_weight or 1),
-            float(values @ self._direction[indices] / (np.linalg.norm(self._direction) or 1)),
+            float(values @ self._direction[indices] / (self._direction_norm or 1)),
             _compare_sketches(sketch, previous_sketch[:_SKETCH_BYTES]),
         )
         if is_sampled:
@@ -148,6 +149,7 @@ class UpdateScreen:
                 array[np.abs(array) < 1e-12] = 0  # Subnormal numbers are slow.
             self._mean_weight /= self._next_weight
             self._next_weight = 1.0
+        self._direction_norm = np.linalg.norm(self._direction)
 
 
 def _compute_medians(history: NDArray[np.float64], weights: NDArray[np.float64]) -> _Measurement:
@@ -192,20 +194,6 @@ def _confirm_anomaly(
     count = min(max(count, 0), 2 * _CONFIRMED_VALUE_COUNT)
     anomaly = assessment.anomaly if count >= _CONFIRMED_VALUE_COUNT else None
     return Assessment(anomaly, assessment.sketch + bytes([count]))
-
-
-def _decode_prefix(payload: bytes, size: int) -> tuple[NDArray[np.int64], NDArray[np.float32]]:
-    """Return the indices below `size` and their values."""
-    data = np.frombuffer(payload, np.uint8)
-    index_parts, value_parts = [np.zeros(0, np.int64)], [np.zeros(0, np.int64)]
-    for block in parse_blocks(payload):
-        if block.start >= size:
-            break
-        indices, values = block.decode(data, np.iinfo(np.int64).max)
-        count = np.searchsorted(indices, size)
-        index_parts.append(indices[:count])
-        value_parts.append(values[:count])
-    return np.concatenate(index_parts), np.concatenate(value_parts, dtype=np.float32)
 
 
 def _create_sketch(indices: NDArray[np.int64], values: NDArray[np.float32]) -> bytes:

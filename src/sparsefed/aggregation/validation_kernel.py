@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from sparsefed.aggregation.intrinsics import count_byte_ones
 from sparsefed.compression import codec
-from sparsefed.compression.blocks import BLOCK_SIZE, FORMAT_VERSION, MAXIMUM_MAGNITUDE
+from sparsefed.compression.blocks import BLOCK_SIZE, FORMAT_VERSION, MAXIMUM_MAGNITUDE, parse_blocks
 from sparsefed.compression.rice import PARAMETER_LIMIT
 
 # The updates of a smaller model do not repay the seconds that compiling adds to a node's start.
@@ -22,9 +22,10 @@ _NOT_ACCEPTED = -1
 
 
 def compile_validation(parameter_count: int) -> None:
-    """Make `compute_update_norm` use the kernel, in this process and in those that it forks."""
+    """Make the functions below use the kernels, in this process and in those that it forks."""
     if parameter_count >= _MINIMUM_PARAMETER_COUNT:
-        _sum_squares(np.frombuffer(b"", np.uint8), 0)
+        _sum_squares(data := np.frombuffer(b"", np.uint8), 0)
+        _decode_ternary_prefix(data, np.empty(0, np.int64), np.empty(0, np.float32))
 
 
 def compute_update_norm(payload: bytes, size: int) -> float:
@@ -34,6 +35,57 @@ def compute_update_norm(payload: bytes, size: int) -> float:
         if square_sum != _NOT_ACCEPTED:
             return math.sqrt(square_sum)
     return codec.inspect_update(payload, size).norm
+
+
+def decode_prefix(payload: bytes, size: int) -> tuple[NDArray[np.int64], NDArray[np.float32]]:
+    """Return the indices below `size` and their values. `compute_update_norm` has accepted them."""
+    data = np.frombuffer(payload, np.uint8)
+    if cast(Any, _decode_ternary_prefix).signatures:
+        indices, values = np.empty(size, np.int64), np.empty(size, np.float32)
+        if (count := _decode_ternary_prefix(data, indices, values)) != _NOT_ACCEPTED:
+            return indices[:count], values[:count]
+    index_parts, value_parts = [np.zeros(0, np.int64)], [np.zeros(0, np.int64)]
+    for block in parse_blocks(payload):
+        if block.start >= size:
+            break
+        block_indices, block_values = block.decode(data, np.iinfo(np.int64).max)
+        count = int(np.searchsorted(block_indices, size))
+        index_parts.append(block_indices[:count])
+        value_parts.append(block_values[:count])
+    return np.concatenate(index_parts), np.concatenate(value_parts, dtype=np.float32)
+
+
+@numba.njit()
+def _decode_ternary_prefix(
+    data: NDArray[np.uint8], indices: NDArray[np.int64], values: NDArray[np.float32]
+) -> int:
+    """Fill the arrays with the values whose indices are below their length. Return the count."""
+    offset = total_count = 0
+    header: NDArray[Any] = np.empty(6, np.int64)
+    while offset < len(data):
+        offset = _read_header(data, offset, header)
+        if offset == _NOT_ACCEPTED or header[4] > 0:
+            return _NOT_ACCEPTED
+        index, count, parameter = header[1] - 1, header[2], header[5] % PARAMETER_LIMIT
+        plane_length = (count + 7) >> 3
+        position = 8 * (offset + parameter * plane_length)
+        signs_offset = (position >> 3) + header[5] // PARAMETER_LIMIT
+        for rank in range(count):
+            gap = 0
+            while not data[position >> 3] >> (position & 7) & 1:
+                position, gap = position + 1, gap + 1
+            position += 1
+            for plane in range(parameter - 1, -1, -1):
+                byte = data[offset + plane * plane_length + (rank >> 3)]
+                gap = 2 * gap + (byte >> (rank & 7) & 1)
+            index += gap + 1
+            if index >= len(indices):
+                return total_count
+            sign = data[signs_offset + (rank >> 3)] >> (rank & 7) & 1
+            indices[total_count], values[total_count] = index, header[3] * (1 - 2 * sign)
+            total_count += 1
+        offset = signs_offset + plane_length
+    return total_count
 
 
 @numba.njit()
