@@ -89,9 +89,25 @@ def test_delay_is_short_only_while_requests_arrive_quickly(clock):
     pacer = pacing.Pacer()
 
     def is_delayed_at_rate(request_rate):
-        for _ in range(200):
+        for _ in range(request_rate):
             clock.now += 1 / request_rate
             pacer.record_arrival(is_overlapping=True)
         return pacer.choose_delay(50, age_seconds=0.2) > 0
 
     assert list(map(is_delayed_at_rate, (100, 3000, 100))) == [True, False, True]
+
+
+def test_lull_after_a_large_batch_does_not_end_the_delays(clock):
+    pacer = pacing.Pacer()
+
+    def wait_for_batch(request_count):
+        start_time = clock.now
+        for index in range(request_count):
+            pacer.record_arrival(is_overlapping=index > 0)
+        while delay := pacer.choose_delay(request_count, clock.now - start_time):
+            clock.now += delay + 0.001
+        return clock.now - start_time
+
+    assert all(map(wait_for_batch, (100, 1, 1)))
+    clock.now += 60
+    assert [wait_for_batch(1) > 0 for _ in range(2)] == [True, False]
