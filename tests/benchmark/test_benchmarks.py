@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from sparsefed.benchmark import paced_fleet
+from sparsefed.benchmark import paced_fleet, storm
 from sparsefed.benchmark.fleet import ReplayFleet, start_cluster
 from sparsefed.benchmark.load import LoadGenerator, LoadOptions
 from sparsefed.benchmark.round import RoundBenchmark, RoundOptions
@@ -166,13 +166,17 @@ def test_fleet_publishes_verified_versions_on_the_real_clock(capsys):
     assert result["egress_bytes_per_contact"] > result["downlink_bytes"] / result["contact_count"]
 
 
-def test_fleet_with_a_training_share_mostly_downloads(capsys):
+def test_fleet_with_a_training_share_and_a_storm_mostly_downloads(capsys, monkeypatch):
+    monkeypatch.setattr(storm, "_BOOT_SECONDS", 0.1)
     options = "--device-count 900 --node-count 1 --duration-seconds 6 --contacts-per-second 40"
-    main(["bench", "fleet", "--training-share", "0.25", *options.split(), *SMALL_CLUSTER.split()])
+    options += " --training-share 0.25 --storm-share 0.05"
+    main(["bench", "fleet", *options.split(), *SMALL_CLUSTER.split()])
     result = json.loads(capsys.readouterr().out)
     assert result["is_correct"]
     assert result["unacknowledged_counts"]["not_selected"] >= 150  # Of 180.
     assert result["update_count"] <= 0.3 * result["contact_count"]
+    assert result["storm_recovered_share"] > 0.8  # A late turn gets no download.
+    assert (result["storm_recovery_seconds"] is None) == (result["storm_recovered_share"] < 0.99)
 
 
 def test_fleet_that_sheds_contacts_is_not_verified(capsys, monkeypatch, tmp_path):

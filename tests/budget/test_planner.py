@@ -6,6 +6,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from sparsefed.budget.breakdown import compute_breakdown
+from sparsefed.budget.pace import Pace
 from sparsefed.budget.planner import check_cohort_size, create_plan
 from sparsefed.budget.recipe import PRESETS
 from sparsefed.budget.settings import Settings
@@ -91,6 +92,19 @@ def test_assignments_get_the_norm_bound_of_the_planned_recipe():
     plan = create_plan(get_manifest(), Settings(), split_fleet(400))
     assert plan.shells[0].norm_bound == round(plan.recipe.norm_bound * SCALE)
     assert plan.recipe.norm_bound > 4 * CHANGE_NORM_LIMIT
+
+
+@pytest.mark.parametrize("pace", Pace)
+@pytest.mark.parametrize("device_count", [1_000_000, 10_000_000])
+def test_large_fleet_has_a_capped_cohort_and_downloads_every_five_hours(device_count, pace):
+    manifest, settings = get_manifest(1_625_000), Settings(daily_bytes=10_000_000)
+    plan = create_plan(manifest, settings, split_fleet(device_count), pace=pace)
+    assert plan.cohort_size == pytest.approx(2_000)
+    for tier in TIERS:
+        breakdown = compute_breakdown(manifest, plan, tier)
+        assert breakdown.daily_contacts == pytest.approx(24 / 5)
+        if pace == Pace.SLOW:
+            assert breakdown.daily_downlink_bytes + breakdown.daily_overhead_bytes < 250_000
 
 
 def test_a_fixed_quorum_enlarges_the_cohort():

@@ -13,11 +13,11 @@ from tests.support.devices.device_doubles import ManualHost
 ROUND_SECONDS = 600
 
 
-def create_schedule(host, storage=None, wait_seconds=None, seed=0):
+def create_schedule(host, storage=None, wait_seconds=None, seed=0, **reply_fields):
     schedule = ContactSchedule(storage or MemoryStorage(), host, Observer(), random.Random(seed))
     if wait_seconds is not None:
         schedule.adopt_regular_contact(
-            Reply(1e9, 0, 0, 0, 0, 0, 0, 1e9 + wait_seconds, ROUND_SECONDS)
+            Reply(1e9, 0, 0, 0, 0, 0, 0, 1e9 + wait_seconds, ROUND_SECONDS, **reply_fields)
         )
         schedule.wait_for_regular_contact()
     return schedule
@@ -42,6 +42,26 @@ def test_wall_clock_only_shortens_the_wait_after_a_reboot(wall_time, expected_se
     host.reboot(3_000)
     host.get_wall_time = lambda: wall_time
     assert create_schedule(host, storage).next_contact == expected_seconds
+
+
+@pytest.mark.parametrize(("announced_seconds", "spread_seconds"), [(0, 120), (1_500, 1_500)])
+@pytest.mark.parametrize("is_clock_set_late", [False, True])
+def test_overdue_devices_spread_their_contacts_after_a_boot(
+    announced_seconds, spread_seconds, is_clock_set_late
+):
+    delays = []
+    for seed in range(50):
+        host, storage = ManualHost(), MemoryStorage()
+        host.time = 2_000
+        create_schedule(host, storage, wait_seconds=6_000, boot_spread_seconds=announced_seconds)
+        host.reboot(20_000)
+        host.get_wall_time = lambda: 0 if is_clock_set_late else 22_000
+        schedule = create_schedule(host, storage, seed=seed)
+        host.get_wall_time = lambda: 22_000
+        schedule.follow_wall_clock()
+        delays.append(schedule.next_contact)
+    assert 0 <= min(delays) < 0.1 * spread_seconds
+    assert 0.9 * spread_seconds < max(delays) <= spread_seconds
 
 
 def test_retries_of_different_devices_are_spread_and_respect_retry_after():

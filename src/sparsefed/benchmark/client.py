@@ -74,6 +74,9 @@ class ContactResult:
     """On the monotonic clock."""
     is_current: bool = False
     """Whether the device holds the narrowest slice of the version that its last check-in named."""
+    retry_seconds: float = 0.0
+    boot_spread_seconds: int = 0
+    """These two are from the last reply."""
     acknowledged_shell_count: int = 0
     acknowledgement_seconds: float = 0.0
     check_in_seconds: float = 0.0
@@ -259,4 +262,6 @@ class ReplayContact:
             self._result.parts, self._result.download = reply.parts, response.download
         device.day, device.charged_bytes = reply.day, reply.charged_bytes
         device.next_check_in = reply.next_check_in
+        self._result.retry_seconds = reply.round_seconds
+        self._result.boot_spread_seconds = reply.boot_spread_seconds
         return reply

@@ -43,6 +43,8 @@ _CONTACT_FIELDS = {
     "downlink_bytes": "u4",
     "egress_bytes": "u4",
     "retry_count": "u2",
+    "retry_seconds": "f4",
+    "boot_spread_seconds": "u4",
 }
 CONTACT_DTYPE = np.dtype(
     [(name.removeprefix("device."), dtype) for name, dtype in _CONTACT_FIELDS.items()]

@@ -23,6 +23,7 @@ from sparsefed.benchmark.fleet import ReplayFleet
 from sparsefed.benchmark.load import LoadGenerator
 from sparsefed.benchmark.resources import ResourceMonitor
 from sparsefed.benchmark.sites import Sites
+from sparsefed.benchmark.storm import Storm
 from sparsefed.benchmark.traffic import Traffic
 from sparsefed.benchmark.trained_updates import sum_payloads
 from sparsefed.budget.plan import Plan
@@ -66,12 +67,16 @@ class FleetOptions:
     """The mean over whole rounds. None means the planner's normal pace."""
     training_share: float = 1.0
     """The share of `contacts_per_second` that trains. The other contacts only download."""
+    storm_share: float | None = None
+    """The share of the devices that is without power at first, and then boots at once."""
 
     def __post_init__(self) -> None:
         if not 0 < self.training_share <= 1:
             raise InputError(
                 f"training_share {self.training_share:g} must be above 0 and at most 1"
             )
+        if self.storm_share is not None and not 0 < self.storm_share < 1:
+            raise InputError(f"storm_share {self.storm_share:g} must be between 0 and 1")
         if self.training_share < 1 and self.contacts_per_second is None:
             raise InputError("training_share needs contacts_per_second")
         maximum_rate = self.device_count / _MINIMUM_ROUND_SECONDS
@@ -98,6 +103,19 @@ class FleetBenchmark:
         self._table = DeviceTable(fleet.manifest, options.device_count)
         self._settings = self._choose_settings()
         self._plan = self._create_plan(self._settings)
+        self._storm_numbers = None
+        if options.storm_share is not None:
+            self._storm_numbers = self._sites.select_region(
+                options.storm_share, _HISTORY_DEVICE_COUNT
+            )
+            if (
+                not len(self._storm_numbers)
+                or options.duration_seconds < 2 * self._plan.round_seconds
+            ):
+                raise InputError(
+                    f"storm_share needs more than {_HISTORY_DEVICE_COUNT} devices, and "
+                    f"duration_seconds of two rounds of {self._plan.round_seconds:g} s"
+                )
         self._payloads = load.train_payloads(fleet.manifest, self._plan)
         epoch = fleet.client.request("GET", "/v1/epoch", None, Epoch)
         workload = fleet.create_workload(Schedule(self._plan, 0), 0)
@@ -113,10 +131,11 @@ class FleetBenchmark:
         schedule = traffic.schedule
         round_seconds, duration_seconds = self._plan.round_seconds, self._options.duration_seconds
         round_count = math.floor(duration_seconds / round_seconds + 1e-6)
+        storm = self._create_storm(traffic, round_count)
         start_time, start_cpu_seconds = time.time(), self._monitor.sample_processes()
         end_time = schedule.origin + (round_count * round_seconds or duration_seconds)
         with self._monitor.track_peak_pss():
-            contacts = self._run_traffic(traffic, end_time)
+            contacts = self._run_traffic(traffic, end_time, storm)
             self._fleet.wait_until_open()
         cpu_seconds = self._monitor.measure_cpu_seconds(start_cpu_seconds)
         seconds, total_cpu_seconds = time.time() - start_time, sum(cpu_seconds.values())
@@ -148,6 +167,7 @@ class FleetBenchmark:
             "egress_bytes_per_contact": float(contacts["egress_bytes"].mean()),
             **(usage if cpu_seconds else dict.fromkeys(usage)),  # The nodes may be remote.
             **summarize_contacts(contacts),
+            **(storm.summarize_recovery() if storm else {}),
             "unacknowledged_counts": {Reason(key).name.lower(): n for key, n in reasons.items()},
             "shed_share": shed_share,
             "is_correct": (is_correct := self._verify_results(contacts[is_acknowledged])),
@@ -185,7 +205,7 @@ class FleetBenchmark:
         longest_seconds = min(_MAXIMUM_ROUND_SECONDS, options.device_count / rate)
         seconds = min(options.duration_seconds / _MINIMUM_ROUND_COUNT, longest_seconds)
         seconds = max(math.floor(seconds), _MINIMUM_ROUND_SECONDS)
-        factor = max(rate * plan.round_seconds / plan.cohort_size, 1)
+        factor = max(rate * plan.round_seconds / plan.contacts_per_round, 1)
         daily_contacts = math.ceil(rate * SECONDS_PER_DAY / options.device_count)
         return replace(
             settings,
@@ -205,7 +225,12 @@ class FleetBenchmark:
         if status.is_simulated or status.version or status.device_count:
             raise InputError("the benchmark needs a new cluster on the real clock")
         self._table.enroll_devices(fleet.client, self._sites.indices[:_HISTORY_DEVICE_COUNT])
-        period = self._options.training_share * max(t.period_slots for t in plan.tiers.values())
+        share = (
+            self._options.training_share
+            if self._options.contacts_per_second
+            else plan.training_share
+        )
+        period = share * max(tier.period_slots for tier in plan.tiers.values())
         # A version keeps the size that it has in `plan`, unless it stands for several.
         scale = plan.daily_bytes / MAXIMUM_DAILY_BYTES * plan.round_seconds / _HISTORY_ROUND_SECONDS
         scale *= max(period / _MAXIMUM_HISTORY_VERSION_COUNT, 1)
@@ -266,7 +291,12 @@ class FleetBenchmark:
         rows = [record.checksums for record in self._fleet.client.list_versions()]
         return np.array([[0] * self._fleet.manifest.shell_count, *rows])
 
-    def _run_traffic(self, traffic: Traffic, end_time: float) -> Rows:
+    def _create_storm(self, traffic: Traffic, round_count: int) -> Storm | None:
+        if self._storm_numbers is None:
+            return None
+        return Storm(traffic, self._storm_numbers, round_count)
+
+    def _run_traffic(self, traffic: Traffic, end_time: float, storm: Storm | None = None) -> Rows:
         """Return the contacts that start before `end_time`, once all have ended."""
         batches: list[Rows] = []
 
@@ -274,6 +304,8 @@ class FleetBenchmark:
             time.sleep(max(wait_until - time.time(), 0))
             finished = self._load.collect_arrivals(waits_for_all)
             traffic.record_contacts(finished)
+            if storm:
+                storm.record_contacts(finished.contacts, time.time() - time.monotonic())
             self._samples += finished.samples
             if len(finished.contacts):
                 _print_progress(len(batches), finished.contacts)
@@ -282,6 +314,8 @@ class FleetBenchmark:
         for slot in range(traffic.schedule.get_first_slot_from(end_time)):
             collect_contacts(traffic.schedule.get_slot_start(slot))
             arrivals = traffic.create_round(slot)
+            if storm:
+                arrivals = np.concatenate([arrivals, storm.create_round(slot)])
             self._load.start_arrivals(arrivals[arrivals["time"] < end_time])
         collect_contacts(end_time, waits_for_all=True)
         return np.concatenate([np.zeros(0, CONTACT_DTYPE), *batches])

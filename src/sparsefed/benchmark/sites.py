@@ -41,6 +41,11 @@ class Sites:
         self.is_online = self.draw_shares() >= _OFFLINE_SHARE
         self.has_returned = np.zeros(self._count, bool)
 
+    def select_region(self, share: float, first_number: int) -> NDArray[np.intp]:
+        """Return `share` of the devices, from the first sites, but none below `first_number`."""
+        last_site = np.quantile(self.indices, share, method="lower")
+        return first_number + np.flatnonzero(self.indices[first_number:] <= last_site)
+
     def draw_shares(self) -> NDArray[np.float64]:
         return self._generator.random(self._count)
 

@@ -40,7 +40,7 @@ class Traffic:
         `download_count` is the number of contacts without training in each round. None: devices
         only follow the schedule, and keep to its check-in times.
         """
-        self.schedule = schedule
+        self.schedule, self.first_version = schedule, len(checksums) - 1
         self._table, self._sites = table, sites
         self._checksums, self._download_count = checksums, download_count
         self._generator = np.random.default_rng(1)
@@ -54,15 +54,17 @@ class Traffic:
         """Give these devices no contact until `record_contacts` has seen one."""
         self._slots[numbers], self._is_reserved[numbers] = _BUSY_SLOT, True
 
-    def list_scheduled_devices(self, slot: int) -> Numbers:
-        ranges = [self.schedule.get_ring_positions(tier, slot) for tier in TIERS]
-        return np.concatenate(
-            [
-                np.arange(item.start, item.stop) % count * len(TIERS) + index
-                for index, (tier, item) in enumerate(zip(TIERS, ranges, strict=True))
-                if (count := self.schedule.plan.tiers[tier].device_count)
-            ]
+    def list_scheduled_devices(self, slot: int, is_turn: bool = True) -> Numbers:
+        """Return the cohort of `slot`, or else the devices that it schedules for a download."""
+        schedule = self.schedule
+        numbers = (
+            position % count * len(TIERS) + index
+            for index, tier in enumerate(TIERS)
+            if (count := schedule.plan.tiers[tier].device_count)
+            for position in schedule.get_ring_positions(tier, slot)
+            if schedule.is_turn(tier, position) == is_turn
         )
+        return np.fromiter(numbers, np.int64)
 
     def create_round(self, slot: int) -> Rows:
         """Return the arrivals of `slot`."""
@@ -72,6 +74,7 @@ class Traffic:
             numbers = self.list_scheduled_devices(later_slot)
             slots[numbers[slots[numbers] == _UNSCHEDULED_SLOT]] = later_slot
         self._scheduled_slot_count = slot + 2
+        downloads = self._select_downloads(slot)
         numbers = np.flatnonzero((slots <= slot) & (slots != _BUSY_SLOT))
         numbers = numbers[sites.is_online[sites.indices[numbers]]]
         # The devices that an outage has held back check in at the same moment.
@@ -82,7 +85,6 @@ class Traffic:
         if self._download_count is None:
             regular = numbers[~is_overdue].tolist()
             times[~is_overdue] = [self.schedule.get_check_in_time(slot, n) for n in regular]
-        downloads = self._select_downloads(slot)
         shares = self._generator.random(len(downloads))
         times = np.concatenate([times, self._compute_times(slot, _DOWNLOAD_WINDOW, shares)])
         numbers = np.concatenate([numbers, downloads])
@@ -119,8 +121,21 @@ class Traffic:
         return self.schedule.get_slot_start(slot) + shares * self.schedule.plan.round_seconds
 
     def _select_downloads(self, slot: int) -> Numbers:
+        """Return the scheduled downloads, with as many fewer or more as the rate requires."""
+        numbers = self.list_scheduled_devices(slot, is_turn=False)
+        numbers = numbers[self._slots[numbers] >= slot]
+        self._slots[numbers] = _UNSCHEDULED_SLOT
+        is_online = self._sites.is_online[self._sites.indices[numbers]]
+        if self._download_count is None:
+            self._slots[numbers[~is_online]] = slot + 1
+            return numbers[is_online]
+        numbers = numbers[is_online][: self._download_count]
+        self._slots[numbers] = _BUSY_SLOT
+        return np.append(numbers, self._select_idle(slot, self._download_count - len(numbers)))
+
+    def _select_idle(self, slot: int, count: int) -> Numbers:
         """Return the next online devices in a ring, except for those that are about to be due."""
-        count, fleet_size = self._download_count or 0, len(self._slots)
+        fleet_size = len(self._slots)
         offsets = np.arange(min(_CANDIDATE_FACTOR * count, fleet_size))
         numbers = (self._download_cursor + offsets) % fleet_size
         is_free = (self._slots[numbers] > slot + 1) & ~self._is_reserved[numbers]
@@ -132,9 +147,12 @@ class Traffic:
 
     def _draw_versions(self, slot: int, numbers: Numbers) -> Numbers:
         """Return the version of each device's last contact before the run, as far as it exists."""
-        plan, last_version = self.schedule.plan, len(self._checksums) - 1
+        plan, last_version = self.schedule.plan, self.first_version
         periods = np.array([plan.tiers[tier].period_slots for tier in TIERS])
-        periods *= plan.cohort_size / (plan.cohort_size + (self._download_count or 0))
+        if self._download_count is None:
+            periods *= plan.training_share
+        else:
+            periods *= plan.cohort_size / (plan.cohort_size + self._download_count)
         missed_counts = self._generator.geometric(1 - _MISSED_SLOT_SHARE, len(numbers)) - 1
         ages = periods[numbers % len(TIERS)] - slot - missed_counts
         # A history that is shorter than a period has larger versions.

@@ -23,6 +23,7 @@ class TierBreakdown(msgspec.Struct, frozen=True, kw_only=True):
     device_count: int
     parameter_count: int
     daily_contacts: float
+    daily_updates: float
     nonzero_count: int
     upload_bytes: float
     move_limit: float
@@ -38,17 +39,18 @@ class TierBreakdown(msgspec.Struct, frozen=True, kw_only=True):
 def compute_breakdown(manifest: Manifest, plan: Plan, tier: int) -> TierBreakdown:
     """Return the byte arithmetic of a device of `tier`."""
     shell_count = min(get_shell_count(tier, manifest), plan.maximum_shell_count)
-    shells, period = plan.shells[:shell_count], plan.tiers[tier].period_slots
+    shells, period = plan.shells[:shell_count], plan.get_contact_slots(tier)
     contacts = plan.rounds_per_day / period
     upload_bytes = plan.recipe.upload_size_share * compute_mean_upload_bytes(
         shells[0].upload_bytes, shells[-1].upload_bytes, plan.wide_round_share
     )
     download_bytes = period * sum(shell.version_bytes for shell in shells)
     expansion = compute_payload_expansion(plan.daily_bytes)
-    scheduled_bytes = contacts * compute_contact_bytes(upload_bytes + download_bytes, expansion)
+    payload_bytes = plan.training_share * upload_bytes + download_bytes
+    scheduled_bytes = contacts * compute_contact_bytes(payload_bytes, expansion)
 
     # While a device catches up, it keeps training at the narrowest width if it has a wider one.
-    narrow_payload = shells[0].upload_bytes + period * shells[0].version_bytes
+    narrow_payload = plan.training_share * shells[0].upload_bytes + period * shells[0].version_bytes
     narrow_bytes = (
         contacts * compute_contact_bytes(narrow_payload, expansion) if shell_count > 1 else 0
     )
@@ -67,12 +69,13 @@ def compute_breakdown(manifest: Manifest, plan: Plan, tier: int) -> TierBreakdow
         device_count=plan.tiers[tier].device_count,
         parameter_count=manifest.shell_bounds[shell_count],
         daily_contacts=contacts,
+        daily_updates=plan.training_share * contacts,
         nonzero_count=shells[-1].nonzero_count,
         upload_bytes=upload_bytes,
         move_limit=sum(shell.move_limit for shell in shells),
         download_bytes=download_bytes,
-        daily_overhead_bytes=scheduled_bytes - contacts * (upload_bytes + download_bytes),
-        daily_uplink_bytes=contacts * upload_bytes,
+        daily_overhead_bytes=scheduled_bytes - contacts * payload_bytes,
+        daily_uplink_bytes=plan.training_share * contacts * upload_bytes,
         daily_downlink_bytes=contacts * download_bytes,
         daily_reserve_bytes=plan.daily_bytes - scheduled_bytes,
         offline_catch_up_days=estimate_catch_up_days(OFFLINE_DAYS),

@@ -19,7 +19,11 @@ _REDUCED_PACE_BYTES = 25_000
 """Five contacts, for devices that are too slow for the fast rounds, and to find faulty ones."""
 _FAST_SECONDS_RANGE = 0.05 * SECONDS_PER_DAY, 0.1 * SECONDS_PER_DAY
 SLOW_PACE_FACTOR = 4.0
-"""Rounds are this many times as long, with the same cohort and move limits."""
+"""Rounds are this many times as long, with the same cohort."""
+_MINIMUM_SLOW_DAILY_CONTACTS = 4
+# At the slow pace, a fleet that is larger than training needs gets this share of the deltas' bytes.
+_SETTLED_DOWNLINK_SHARE = 0.4
+_MINIMUM_SETTLED_DAILY_BYTES = 200_000
 
 
 class Pace(StrEnum):
@@ -71,6 +75,17 @@ def limit_daily_contacts(
     if pace == Pace.REDUCED:
         return (min(affordable_count, PEAK_DAY_CONTACT_COUNT) - fast_count) / (1 - fast_share)
     return min(affordable_count, limit)
+
+
+def choose_slow_factor(daily_contact_count: float) -> float:
+    """Return the factor on the round length for devices that can afford so many contacts."""
+    return min(max(daily_contact_count / _MINIMUM_SLOW_DAILY_CONTACTS, 1), SLOW_PACE_FACTOR)
+
+
+def choose_settled_share(daily_downlink_bytes: float) -> float:
+    """Return the share of the slow pace's downloads that a large fleet keeps, to save egress."""
+    share = _MINIMUM_SETTLED_DAILY_BYTES / max(daily_downlink_bytes, 1)
+    return min(max(share, _SETTLED_DOWNLINK_SHARE), 1)
 
 
 def compute_downlink_factor(pace: Pace, fast_seconds: float, daily_bytes: int) -> float:

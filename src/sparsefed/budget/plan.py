@@ -51,6 +51,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     shells: list[ShellPlan]
     recipe: Recipe
     pace: Pace = Pace.NORMAL
+    training_share: float = 1.0
+    """The share of the scheduled contacts that are turns to train. The others only download."""
     wide_round_share: float = 1.0
     """The share of the rounds in which devices train their outer shells too."""
     input_noise: float = 1.0
@@ -68,6 +70,14 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     def cohort_size(self) -> float:
         """The mean number of devices selected per round."""
         return sum(tier.device_count / tier.period_slots for tier in self.tiers.values())
+
+    @property
+    def contacts_per_round(self) -> float:
+        return self.cohort_size / self.training_share
+
+    def get_contact_slots(self, tier: int) -> float:
+        """Return the number of rounds from one scheduled contact of a device to the next."""
+        return max(self.tiers[tier].period_slots * self.training_share, 1.0)
 
     def count_trained_shells(self, version: int) -> int:
         """Return the widest slice that devices train in the step from `version`."""

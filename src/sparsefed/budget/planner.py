@@ -20,9 +20,10 @@ from sparsefed.budget.costs import (
 from sparsefed.budget.pace import (
     FAST_ROUND_FACTOR,
     NORMAL_DAILY_CONTACTS,
-    SLOW_PACE_FACTOR,
     Pace,
     choose_fast_seconds,
+    choose_settled_share,
+    choose_slow_factor,
     compute_downlink_factor,
     is_pace_automatic,
     limit_daily_contacts,
@@ -50,12 +51,12 @@ from sparsefed.protocol.slack import (
     compute_margin_bytes,
 )
 from sparsefed.protocol.tiers import TIERS, get_shell_count
-from sparsefed.units import SECONDS_PER_DAY
+from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
 
 MAXIMUM_COHORT_SIZE = 2_000
 """Larger cohorts load the coordinator and do not improve a version."""
-MINIMUM_DAILY_CONTACTS = 4
-"""A device synchronizes only when selected, so a huge fleet exceeds the maximum cohort size."""
+SYNCHRONIZATION_SECONDS = 5 * SECONDS_PER_HOUR
+"""A device with rarer turns downloads this often, so a rollback and its retries take 6 hours."""
 QUORUM_SHARE = 0.4
 WIDE_ROUND_SHARE = 0.25
 """Outer shells take nine tenths of a wide device's work and upload, for a few of the moves."""
@@ -99,12 +100,20 @@ def _plan_fleet(
 ) -> Plan:
     planner = _Planner(manifest, settings, device_counts, pace)
     round_count, cohort_size = planner.choose_rounds()
-    periods = planner.choose_periods(round_count, cohort_size)
-    round_seconds = settings.round_seconds or SECONDS_PER_DAY / round_count
+    shortest_periods = planner.compute_shortest_periods(round_count)
+    longest_period = max(shortest_periods.values())
+    slow_factor = choose_slow_factor(round_count / longest_period) if pace == Pace.SLOW else 1
+    round_seconds = slow_factor * (settings.round_seconds or SECONDS_PER_DAY / round_count)
+    # All tiers are slowed equally: their turns to `cohort_size`, their contacts at most as much.
+    turn_factor = planner.compute_cohort_size(round_count) / cohort_size if cohort_size else 1.0
+    contact_factor = SYNCHRONIZATION_SECONDS / (longest_period * round_seconds)
+    contact_factor = min(max(contact_factor, 1), turn_factor)
+    contact_periods = {tier: contact_factor * period for tier, period in shortest_periods.items()}
+    downlink_factor = compute_downlink_factor(pace, planner.fast_seconds, planner.daily_bytes)
+    if pace == Pace.SLOW and contact_factor < turn_factor:
+        downlink_bytes = sum(map(planner.get_downlink_bytes, range(manifest.shell_count)))
+        downlink_factor = choose_settled_share(downlink_bytes / slow_factor)
     reduced_limits = planner.limit_contacts(Pace.REDUCED)
-    if pace == Pace.SLOW:
-        contact_count = round_count / max(periods.values())
-        round_seconds *= min(max(contact_count / MINIMUM_DAILY_CONTACTS, 1), SLOW_PACE_FACTOR)
     return Plan(
         daily_bytes=planner.daily_bytes,
         round_seconds=round_seconds,
@@ -114,7 +123,7 @@ def _plan_fleet(
         tiers={
             tier: TierPlan(
                 device_count=planner.device_counts[tier],
-                period_slots=periods[tier],
+                period_slots=turn_factor * shortest_periods[tier],
                 later_period_seconds=SECONDS_PER_DAY / reduced_limits[tier]
                 if pace == Pace.FAST
                 else None,
@@ -122,10 +131,12 @@ def _plan_fleet(
             for tier in TIERS
         },
         shells=[
-            planner.plan_shell(shell, round_count, periods) for shell in range(manifest.shell_count)
+            planner.plan_shell(shell, downlink_factor / round_count, contact_periods)
+            for shell in range(manifest.shell_count)
         ],
         recipe=planner.complete_recipe(),
         pace=pace,
+        training_share=contact_factor / turn_factor,
         fast_seconds=planner.fast_seconds,
         input_noise=compute_input_noise(sum(device_counts.values())),
         wide_round_share=planner.wide_round_share,
@@ -230,27 +241,22 @@ class _Planner:
         )
         if settings.round_seconds is None:
             supplied_size = min(required_size, self._fleet_size)
-            if self._compute_cohort_size(1) < supplied_size * (1 - _COHORT_TOLERANCE):
+            if self.compute_cohort_size(1) < supplied_size * (1 - _COHORT_TOLERANCE):
                 # A round lasts at most a day, and every accepted budget pays for a contact a day.
                 limits = self._contact_limits
                 self._contact_limits = {tier: max(limit, 1.0) for tier, limit in limits.items()}
             round_count = self._limit_rounds(round_count, supplied_size)
-        affordable_size = self._compute_cohort_size(round_count)
+        affordable_size = self.compute_cohort_size(round_count)
         if settings.cohort_size is None:
-            minimum_contacts_size = self._fleet_size * MINIMUM_DAILY_CONTACTS / round_count
-            largest_size = max(MAXIMUM_COHORT_SIZE, minimum_contacts_size, required_size)
-            return round_count, min(affordable_size, largest_size)
+            return round_count, min(affordable_size, max(MAXIMUM_COHORT_SIZE, required_size))
         return round_count, min(affordable_size, settings.cohort_size)
 
-    def choose_periods(self, round_count: float, cohort_size: float) -> dict[int, float]:
-        """Return each tier's selection period, with all tiers slowed equally to `cohort_size`."""
-        factor = self._compute_cohort_size(round_count) / cohort_size if cohort_size else 1.0
-        return {
-            tier: factor * max(round_count / limit, 1.0)
-            for tier, limit in self._contact_limits.items()
-        }
+    def compute_shortest_periods(self, round_count: float) -> dict[int, float]:
+        """Return, by tier, the fewest rounds from one contact of a device to the next."""
+        return {tier: max(round_count / limit, 1.0) for tier, limit in self._contact_limits.items()}
 
-    def plan_shell(self, shell: int, round_count: float, periods: Mapping[int, float]) -> ShellPlan:
+    def plan_shell(self, shell: int, day_share: float, periods: Mapping[int, float]) -> ShellPlan:
+        """A version gets `day_share` of a day's downloads. `periods` are those of the contacts."""
         # The tier that synchronizes most often pays most per version.
         holder_periods = [periods[tier] for tier in TIERS if self.shell_counts[tier] > shell]
         period = min(holder_periods, default=1.0)
@@ -264,8 +270,7 @@ class _Planner:
             )
 
         def find_move_limit(expansion: float) -> float:
-            byte_limit = self._get_downlink_bytes(shell) / expansion / round_count
-            byte_limit *= compute_downlink_factor(self._pace, self.fast_seconds, self.daily_bytes)
+            byte_limit = self.get_downlink_bytes(shell) / expansion * day_share
             return _MOVE_RESOLUTION * bisect.bisect(
                 range(1, round(size / _MOVE_RESOLUTION) + 1),
                 byte_limit,
@@ -296,14 +301,14 @@ class _Planner:
         compression = self.recipe.compression
         return bound_update_bytes(self._manifest, shell_count, compression, nonzero_count)
 
-    def _get_downlink_bytes(self, shell: int) -> float:
+    def get_downlink_bytes(self, shell: int) -> float:
         """Return the daily wire bytes for one shell's deltas."""
         is_held = shell < self.recipe.maximum_shell_count
         return self.daily_bytes * self.recipe.downlink_shares[shell] if is_held else 0.0
 
     def _count_affordable_contacts(self, tier: int, pace: Pace) -> float:
         shell_count = self.shell_counts[tier]
-        downlink_bytes = sum(map(self._get_downlink_bytes, range(shell_count)))
+        downlink_bytes = sum(map(self.get_downlink_bytes, range(shell_count)))
         upload_bytes = compute_mean_upload_bytes(
             self._bound_upload_bytes(1, pace),
             self._bound_upload_bytes(shell_count, pace),
@@ -328,7 +333,7 @@ class _Planner:
         contact_count = (scheduled_bytes - downlink_bytes) // max(wire_bytes, contact_bytes)
         return max(contact_count, 1)  # The reserve pays for the first day's larger update.
 
-    def _compute_cohort_size(self, round_count: float) -> float:
+    def compute_cohort_size(self, round_count: float) -> float:
         """Return the largest cohort that the fleet can supply for `round_count` rounds."""
         return sum(
             self.device_counts[tier] * min(limit / round_count, 1.0)
@@ -341,6 +346,6 @@ class _Planner:
         index = bisect.bisect_left(
             lengths,
             cohort_size * (1 - _COHORT_TOLERANCE),
-            key=lambda seconds: self._compute_cohort_size(SECONDS_PER_DAY / seconds),
+            key=lambda seconds: self.compute_cohort_size(SECONDS_PER_DAY / seconds),
         )
         return SECONDS_PER_DAY / lengths[index]

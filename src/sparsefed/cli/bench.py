@@ -95,6 +95,7 @@ def _add_fleet_arguments(parser: argparse.ArgumentParser) -> None:
     _add_number(parser, "--duration-seconds", 1440, "measure the whole rounds that fit this time")
     _add_number(parser, "--contacts-per-second", None, "the mean rate (default: the planner's)")
     _add_number(parser, "--training-share", 1, "the share of --contacts-per-second that trains")
+    _add_number(parser, "--storm-share", None, "the share of the devices that boots all at once")
     _add_attach_argument(parser, "the real clock")
 
 
@@ -175,6 +176,7 @@ def _run_fleet(arguments: argparse.Namespace) -> int:
         arguments.duration_seconds,
         arguments.contacts_per_second,
         arguments.training_share,
+        storm_share=arguments.storm_share,
     )
     load_options = LoadOptions(arguments.process_count, timeout_seconds=_AGENT_TIMEOUT_SECONDS)
     with (

@@ -21,6 +21,7 @@ _SECTIONS = (
         ("Devices", "{0.device_count:,}"),
         ("Parameters held", "{0.parameter_count:,}"),
         ("Contacts a day", "{0.daily_contacts:,.1f}"),
+        ("Updates a day", "{0.daily_updates:,.2f}"),
     ),
     (
         ("k (values per update)", "{0.nonzero_count:,}"),

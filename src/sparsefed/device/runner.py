@@ -114,6 +114,7 @@ class Runner:
                 yield now + save_seconds
                 save_seconds = next(save_intervals)
                 self.meter.save()
+                self._schedule.follow_wall_clock()
                 self._schedule.save()
                 continue
             yield max(self._schedule.next_contact, now)

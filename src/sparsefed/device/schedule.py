@@ -17,7 +17,7 @@ SCHEDULE_FILE_NAME = "schedule"
 _DEFAULT_ROUND_SECONDS = 60.0
 _FIRST_BACKOFF_SECONDS = 1.0
 # Retries in the same round, after which a device returns only at its time in a later round.
-_QUICK_RETRY_COUNT = 3
+QUICK_RETRY_COUNT = 3
 _FAILOVER_COUNT = 2
 # An isolated node, or another one, usually has a quorum within seconds. These retries precede the
 # backoff, and together cost at most 2% of the daily budget.
@@ -45,11 +45,18 @@ class _ScheduleRecord:
     round_seconds: float
     failure_count: int
     protocol_version: int = 1
+    boot_spread_seconds: int = 0
 
 
 def compute_affordable_seconds(budget_share: float) -> float:
     """Return the interval at which retries that each cost `budget_share` may be repeated."""
     return SECONDS_PER_DAY * budget_share / _RETRY_BUDGET_SHARE
+
+
+def compute_boot_spread(round_seconds: float, announced_seconds: float) -> float:
+    """Return the time over which overdue devices spread their first contact after a boot."""
+    default_seconds = min(_SPREAD_SECONDS, round_seconds / 4)
+    return min(max(default_seconds, announced_seconds), _MAXIMUM_BACKOFF_SECONDS)
 
 
 class ContactSchedule:
@@ -64,22 +71,35 @@ class ContactSchedule:
         now = host.get_uptime()
         self.next_contact = self._regular_contact = now
         self._round_seconds = _DEFAULT_ROUND_SECONDS
-        self._failure_count = self._isolation_retry_count = 0
+        self._failure_count = self._isolation_retry_count = self._boot_spread_seconds = 0
         self.was_overdue = False
         """Whether the saved schedule has a contact that was due before this start."""
+        self._due_wall_time = math.inf
+        """Of the contact that was saved before this start, until it is overdue or replaced."""
         if record := load_record(storage, SCHEDULE_FILE_NAME, _ScheduleRecord, observer):
-            # A wall clock that was reset says nothing, and one that jumped costs one early contact.
-            save_uptime = now - max(host.get_wall_time() - record.wall_time, 0.0)
-            self._regular_contact = save_uptime + record.regular_seconds
+            self._regular_contact = now + record.regular_seconds
             self._round_seconds, self._failure_count = record.round_seconds, record.failure_count
-            self.next_contact = save_uptime + record.wait_seconds
+            self._boot_spread_seconds = record.boot_spread_seconds
+            self.next_contact = now + record.wait_seconds
+            self._due_wall_time = record.wall_time + record.wait_seconds
+            self.follow_wall_clock()
             # The upgrade of the agent has most likely removed the cause of its failures.
-            is_upgraded = record.failure_count and record.protocol_version != PROTOCOL_VERSION
-            self.was_overdue = self.next_contact <= now
-            if self.was_overdue or is_upgraded:
-                self.next_contact = now + generator.uniform(
-                    0, min(_SPREAD_SECONDS, self._round_seconds / 4)
-                )
+            if record.failure_count and record.protocol_version != PROTOCOL_VERSION:
+                self._spread_contact()
+
+    def follow_wall_clock(self) -> None:
+        """Deduct the downtime before this start, which the wall clock may show only once it is set.
+
+        A wall clock that was reset says nothing, and one that jumped costs one early contact.
+        """
+        now = self._host.get_uptime()
+        due_time = now + self._due_wall_time - self._host.get_wall_time()
+        downtime_seconds = max(self.next_contact - due_time, 0.0)
+        self._regular_contact -= downtime_seconds
+        self.next_contact -= downtime_seconds
+        if self.next_contact <= now and self._due_wall_time < math.inf:
+            self.was_overdue = True
+            self._spread_contact()
 
     @property
     def failure_count(self) -> int:
@@ -91,6 +111,7 @@ class ContactSchedule:
         wait_seconds = min(reply.next_check_in - reply.time, _MAXIMUM_WAIT_SECONDS)
         self._regular_contact = self._host.get_uptime() + wait_seconds
         self._round_seconds = max(reply.round_seconds, _FIRST_BACKOFF_SECONDS)
+        self._boot_spread_seconds = reply.boot_spread_seconds
 
     def get_busy_deadline(self) -> float:
         """Return the time at which a device that has stayed busy makes its due contact."""
@@ -123,11 +144,12 @@ class ContactSchedule:
         means that the node has answered that it reaches no quorum.
         """
         minimum_seconds = min(minimum_seconds, _MAXIMUM_BACKOFF_SECONDS)
+        self._due_wall_time = math.inf
         now, jitter = self._host.get_uptime(), self._generator.uniform(1, 2)
         if (
             (is_isolated or self._isolation_retry_count)
             and self._isolation_retry_count < _ISOLATION_RETRY_COUNT
-            and self._failure_count <= _QUICK_RETRY_COUNT
+            and self._failure_count <= QUICK_RETRY_COUNT
             and budget_share <= _MAXIMUM_ISOLATION_RETRY_SHARE
         ):
             self._isolation_retry_count += 1
@@ -144,12 +166,12 @@ class ContactSchedule:
         if deadline <= retry < self._regular_contact:
             # It is too late to send the update again, and its verdict can wait.
             self._wait_for_round(self._regular_contact)
-        elif self._failure_count <= _QUICK_RETRY_COUNT or retry < deadline < math.inf:
+        elif self._failure_count <= QUICK_RETRY_COUNT or retry < deadline < math.inf:
             self.next_contact = retry
             self.save()
         else:
             seconds = min(
-                self._round_seconds * (2 ** (exponent - _QUICK_RETRY_COUNT) - 1) / 2,
+                self._round_seconds * (2 ** (exponent - QUICK_RETRY_COUNT) - 1) / 2,
                 max(compute_affordable_seconds(budget_share), _MINIMUM_BACKOFF_LIMIT_SECONDS),
                 _MAXIMUM_BACKOFF_SECONDS,
             )
@@ -164,8 +186,14 @@ class ContactSchedule:
             self._round_seconds,
             self._failure_count,
             PROTOCOL_VERSION,
+            self._boot_spread_seconds,
         )
         overwrite_record(self._storage, SCHEDULE_FILE_NAME, record)
+
+    def _spread_contact(self) -> None:
+        seconds = compute_boot_spread(self._round_seconds, self._boot_spread_seconds)
+        self.next_contact = self._host.get_uptime() + self._generator.uniform(0, seconds)
+        self._due_wall_time = math.inf
 
     def _wait_for_round(self, earliest: float) -> None:
         """Choose the first future time from `earliest` on at this device's offset in a round."""
@@ -173,4 +201,5 @@ class ContactSchedule:
         earliest = earliest if earliest > now else now + self._round_seconds / 100
         round_count = math.ceil((earliest - self._regular_contact) / self._round_seconds)
         self.next_contact = self._regular_contact + round_count * self._round_seconds
+        self._due_wall_time = math.inf
         self.save()

@@ -236,8 +236,9 @@ class Reply:
     transfer_number: int
     next_check_in: float
     """The next regular contact. A device that misses it, or cannot finish an assignment, comes back
-    at the next time that differs from it by a multiple of `round_seconds`, early in a round."""
+    at the next time that differs from it by a multiple of `round_seconds`."""
     round_seconds: float
+    """In a large fleet, several rounds if the next contact is only a download."""
     action: Action = Action.WAIT
     reason: Reason = Reason.NONE
     verdict: Verdict | None = None
@@ -269,6 +270,8 @@ class Reply:
     """That of the request."""
     widening: int = 0
     """In the reply to a check-in: the index in `widening.WIDENINGS`."""
+    boot_spread_seconds: int = 0
+    """A device that is overdue at its boot makes its contact at a random time within these."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -165,7 +165,7 @@ class ModelProgress(Record, frozen=True):
     """A device's part in the training of one model."""
 
     due_time: float | None = None
-    """From this time on, a check-in selects the device. None before the first check-in."""
+    """The start of the slot of the device's next contact. None before the first check-in."""
     selected_version: int | None = None
     """The base version of an assignment whose update has no verdict yet."""
     acknowledged_version: int | None = None
@@ -182,6 +182,8 @@ class ModelProgress(Record, frozen=True):
     surge_report: SurgeReport | None = None
     screening: Screening | None = None
     quarantine: Quarantine | None = None
+    is_download_only: bool = False
+    """Whether the contact at `due_time` is no turn to train."""
 
 
 _NO_PROGRESS = ModelProgress()

@@ -96,7 +96,7 @@ def _estimate_contact_bytes(
 ) -> float:
     plan = context.view.control.plan
     shells = plan.shells[:shell_count]
-    version_count = plan.tiers[record.enrollment.tier].period_slots
+    version_count = plan.get_contact_slots(record.enrollment.tier)
     upload_bytes = compute_mean_upload_bytes(
         shells[0].upload_bytes, shells[-1].upload_bytes, plan.wide_round_share
     )

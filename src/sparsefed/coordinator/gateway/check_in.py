@@ -240,7 +240,7 @@ async def _decide_transfer(
         # The device stays due. A download now would be out of date in the next round.
         # The empty transfer keeps a delayed duplicate of this check-in from being charged.
         record = ledger.charge_download(record, check_in.transfer_number, ())
-        record = record.replace_progress(due_time=context.time)
+        record = record.replace_progress(due_time=context.time, is_download_only=False)
         reply = context.create_reply(record, reason=exclusion)
         if retry_time := selection.find_retry_time(context):
             reply = dataclasses.replace(
@@ -268,7 +268,7 @@ async def _start_transfer(
         min(limit - (0 if exclusion else shell.upload_bytes), response_limit)
         for limit, shell in zip(payload_limits, plan.shells, strict=False)
     ]
-    period_slots = plan.tiers[record.enrollment.tier].period_slots
+    period_slots = plan.get_contact_slots(record.enrollment.tier)
     parts, current_count = await plan_download(
         head, context.rejected, shells, period_slots, download_limits, read_difference
     )

@@ -1,5 +1,6 @@
 """What a decision about one request is based on, and what it results in."""
 
+import math
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -10,6 +11,12 @@ from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.messages import Reply
 from sparsefed.protocol.tiers import get_shell_count
+
+# The share of the fleet that one power cut is assumed to affect. Gateways shed a larger storm.
+_REGION_SHARE = 0.2
+# Contacts per second and node: half of what a node with 4 cores serves.
+_SPARE_CONTACT_RATE = 500
+_MINIMUM_BOOT_SPREAD_SECONDS = 15  # An agent's own spread is a quarter of a round.
 
 
 class Decision(NamedTuple):
@@ -38,6 +45,13 @@ class RequestContext:
         head = self.view.head
         return head.sealed or (head.deadline is not None and self.time >= head.deadline)
 
+    @property
+    def boot_spread_seconds(self) -> int:
+        """The time in which the nodes can serve a region that boots at once, or 0 if negligible."""
+        device_count = _REGION_SHARE * sum(self.view.control.device_counts.values())
+        seconds = device_count / (_SPARE_CONTACT_RATE * max(len(self.view.clock.boots), 1))
+        return round(seconds) if seconds >= _MINIMUM_BOOT_SPREAD_SECONDS else 0
+
     def get_shell_count(self, record: DeviceRecord) -> int:
         """Return the widest slice that the device may download and train."""
         limit = self.view.control.plan.maximum_shell_count
@@ -49,7 +63,19 @@ class RequestContext:
         slot = schedule.get_slot(self.time) + 1
         if record.progress.due_time is not None:
             slot = max(slot, schedule.get_first_slot_from(record.progress.due_time))
-        return schedule.get_check_in_time(slot, record.enrollment.rank)
+        is_download_only = record.progress.is_download_only
+        return schedule.get_check_in_time(slot, record.enrollment.rank, is_download_only)
+
+    def get_retry_seconds(self, record: DeviceRecord) -> float:
+        """Return the interval at which the device repeats its next contact until that succeeds.
+
+        A download need not be repeated in every round. After a storm, the longer interval also
+        spreads the retries of agents that do not know `Reply.boot_spread_seconds`.
+        """
+        round_seconds = self.view.control.plan.round_seconds
+        if not record.progress.is_download_only:
+            return round_seconds
+        return round_seconds * max(math.ceil(self.boot_spread_seconds / round_seconds), 1)
 
     def create_reply(self, record: DeviceRecord, **fields: Any) -> Reply:
         plan, clock = self.view.control.plan, self.view.clock
@@ -63,7 +89,8 @@ class RequestContext:
             sequence=record.progress.receipt.sequence,
             transfer_number=record.progress.transfer.number,
             next_check_in=self.view.convert_to_utc(self.get_next_check_in(record)),
-            round_seconds=plan.round_seconds,
+            round_seconds=self.get_retry_seconds(record),
             model_id=record.model_id,
+            boot_spread_seconds=self.boot_spread_seconds,
             **fields,
         )

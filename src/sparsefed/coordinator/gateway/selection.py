@@ -1,5 +1,10 @@
-"""Decides whether a device that checks in trains now, and when it is due next."""
+"""Decides whether a device that checks in trains now, and when it is due next.
 
+Each contact books the next one, as a turn or as a download only. A booking outlasts a change of the
+schedule. A turn expires after a few rounds, so returning devices cannot inflate a cohort.
+"""
+
+from sparsefed.budget.planner import MAXIMUM_COHORT_SIZE
 from sparsefed.coordinator.devices.records import DeviceRecord
 from sparsefed.coordinator.gateway.decision import RequestContext
 from sparsefed.coordinator.gateway.quarantine import count_turn, is_excluded
@@ -25,10 +30,12 @@ _RETRY_TIME_SHARE = 0.4
 _IMMEDIATE_RANK_COUNT = 4
 # A gap is at least half a period. A turn follows a gap, a period, a round and a move by a gap.
 _MAXIMUM_BOOKED_GAP_COUNT = 6
+# A busy device delays its check-in by two rounds, and may then need a retry.
+_TURN_ROUND_COUNT = 3
 
 
 def is_due(context: RequestContext, record: DeviceRecord) -> bool:
-    """Return whether the device's slot has come. It can make up for a missed one in any round."""
+    """Return whether the device's slot has come, for a turn or for a download."""
     if record.progress.selected_version is not None:
         return True
     if record.progress.due_time is not None:
@@ -38,6 +45,28 @@ def is_due(context: RequestContext, record: DeviceRecord) -> bool:
         record.enrollment.tier, record.enrollment.rank, schedule.get_slot(context.time)
     )
     return is_scheduled or record.enrollment.rank < _IMMEDIATE_RANK_COUNT
+
+
+def _has_turn(context: RequestContext, record: DeviceRecord) -> bool:
+    """Return whether the contact of a device that is due may include training."""
+    progress, schedule = record.progress, context.view.schedule
+    is_booked = progress.selected_version is not None or not progress.is_download_only
+    is_booked |= schedule.plan.training_share == 1  # The plan has changed since the booking.
+    if is_booked and not _is_turn_expired(context, record):
+        return True
+    slot = schedule.get_slot(context.time)
+    return schedule.is_scheduled(record.enrollment.tier, record.enrollment.rank, slot)
+
+
+def _is_turn_expired(context: RequestContext, record: DeviceRecord) -> bool:
+    """A fleet that fits into one cohort needs every update, so its turns never expire."""
+    plan, progress = context.view.control.plan, record.progress
+    device_count = sum(tier.device_count for tier in plan.tiers.values())
+    if (contact := progress.contact) is None or device_count <= MAXIMUM_COHORT_SIZE:
+        return False
+    start_time = contact.next_check_in if progress.selected_version is None else contact.time
+    round_seconds = max(contact.round_seconds, plan.round_seconds)
+    return context.time > start_time + _TURN_ROUND_COUNT * round_seconds
 
 
 def find_exclusion(context: RequestContext, record: DeviceRecord, check_in: CheckIn) -> Reason:
@@ -51,6 +80,9 @@ def find_exclusion(context: RequestContext, record: DeviceRecord, check_in: Chec
         return reason
     if not check_in.can_train:
         return Reason.CANNOT_TRAIN
+    # The reasons above come first, because the leader counts participants by the last one.
+    if not _has_turn(context, record):
+        return Reason.NOT_SELECTED
     if record.progress.acknowledged_version == view.head.version:
         return Reason.ROUND_CLOSING if context.is_version_closing else Reason.ALREADY_CONTRIBUTED
     contact, get_slot = record.progress.contact, view.schedule.get_slot
@@ -97,9 +129,12 @@ def advance_due_time(
 ) -> DeviceRecord:
     """Make the device due in its next regular slot that does not start before `earliest_time`."""
     schedule = context.view.schedule
-    if is_due(context, record) and record.progress.selected_version is None:
+    was_due = is_due(context, record)
+    had_turn = was_due and _has_turn(context, record)
+    if had_turn and record.progress.selected_version is None:
         record = count_turn(record)
-    if is_due(context, record) and not _is_joining_new_schedule(context, record):
+    has_gap = had_turn or (was_due and context.view.budget_share < 1)
+    if has_gap and not _is_joining_new_schedule(context, record):
         # A device that made up for a missed slot skips a regular one that follows too closely.
         gap_seconds = compute_gap_seconds(context, record)
         slot_start = schedule.get_slot_start(schedule.get_slot(context.time))
@@ -109,9 +144,13 @@ def advance_due_time(
     first_slot = max(
         schedule.get_slot(context.time) + 1, schedule.get_first_slot_from(earliest_time)
     )
-    slot = schedule.find_next_slot(record.enrollment.tier, record.enrollment.rank, first_slot)
-    slot = move_into_training_hours(context, record, first_slot, slot)
-    return record.replace_progress(due_time=schedule.get_slot_start(slot), selected_version=None)
+    tier, rank = record.enrollment.tier, record.enrollment.rank
+    slot, is_turn = schedule.find_next_contact(tier, rank, first_slot)
+    if is_turn:
+        slot = move_into_training_hours(context, record, first_slot, slot)
+    return record.replace_progress(
+        due_time=schedule.get_slot_start(slot), selected_version=None, is_download_only=not is_turn
+    )
 
 
 def rebook_turn(context: RequestContext, record: DeviceRecord) -> DeviceRecord:
@@ -125,7 +164,7 @@ def rebook_turn(context: RequestContext, record: DeviceRecord) -> DeviceRecord:
         contact.time + _MAXIMUM_BOOKED_GAP_COUNT * gap_seconds < due_time < context.day_end
         and plan.tiers[record.enrollment.tier].later_period_seconds is None
     )
-    if not has_shorter_period and contact.round_seconds <= round(plan.round_seconds):
+    if not has_shorter_period and contact.round_seconds <= round(context.get_retry_seconds(record)):
         return record
     return record.replace_progress(due_time=min(due_time, contact.time + gap_seconds))
 

@@ -111,7 +111,10 @@ class SimulatedDevice(ABC):
             predictor = self._model.create_predictor(model, self._count_readable_rows(time))
         plan = self._context.plan
         tier = plan.tiers[self.profile.tier]
-        period_seconds = tier.later_period_seconds or tier.period_slots * plan.round_seconds
+        period_seconds = (
+            tier.later_period_seconds
+            or plan.get_contact_slots(self.profile.tier) * plan.round_seconds
+        )
         return dataclasses.replace(predictor, contact_delay_seconds=period_seconds / 2)
 
     def get_scored_telemetry(self) -> Telemetry:

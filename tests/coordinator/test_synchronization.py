@@ -1,0 +1,116 @@
+"""A fleet that is larger than training needs: its other devices only download."""
+
+from collections import Counter
+
+import pytest
+
+from sparsefed.budget.settings import Settings
+from sparsefed.coordinator.devices.records import Quarantine
+from sparsefed.coordinator.devices.totals.scanner import FleetScanner
+from sparsefed.coordinator.gateway import decision, selection
+from sparsefed.protocol.messages import Action, Reason
+from sparsefed.units import SECONDS_PER_HOUR
+from tests.support.coordinator_harness import CoordinatorHarness
+
+DEVICE_COUNT = 60
+COHORT_SIZE = 4
+CONTACT_ROUND_COUNT = 5
+TURN_ROUND_COUNT = DEVICE_COUNT // COHORT_SIZE
+SETTINGS = Settings(
+    daily_bytes=5_000_000, round_seconds=SECONDS_PER_HOUR, cohort_size=COHORT_SIZE, quorum=1
+)
+
+
+class Fleet:
+    def __init__(self, harness):
+        self.harness = harness
+        self.replies = {}
+
+    async def run_round(self, devices=None, **fields):
+        """Let the due ones of `devices` make their contacts. Return their replies, by device."""
+        deadline, replies = (await self.harness.read_view()).head.deadline, {}
+        for device in self.harness.devices if devices is None else devices:
+            if device not in self.replies or self.replies[device].next_check_in < deadline:
+                reply = replies[device] = await device.check_in(**fields)
+                if reply.action == Action.TRAIN:
+                    await device.upload(*device.create_update(reply))
+        self.replies |= replies
+        await self.harness.advance_time(SECONDS_PER_HOUR)
+        return replies
+
+
+def list_trainers(replies):
+    return [device for device, reply in replies.items() if reply.action == Action.TRAIN]
+
+
+@pytest.fixture
+async def fleet(tmp_path, monkeypatch):
+    monkeypatch.setattr(selection, "MAXIMUM_COHORT_SIZE", COHORT_SIZE)
+    fleet = Fleet(await CoordinatorHarness.create(tmp_path, (128,) * DEVICE_COUNT, SETTINGS))
+    for _ in range(2 * CONTACT_ROUND_COUNT):
+        await fleet.run_round()
+    yield fleet
+    await fleet.harness.context.metadata.close()
+
+
+async def test_every_device_stays_current_and_trains_once_in_a_period(fleet):
+    turn_counts, contact_counts = Counter(), Counter()
+    for _ in range(TURN_ROUND_COUNT):
+        replies = await fleet.run_round()
+        turn_counts.update(list_trainers(replies))
+        contact_counts.update(list(replies))
+        assert len(list_trainers(replies)) == pytest.approx(COHORT_SIZE, abs=1)
+        assert all(d.progress[0].version == reply.head_version for d, reply in replies.items())
+    assert turn_counts == dict.fromkeys(fleet.harness.devices, 1)
+    assert set(contact_counts.values()) == {TURN_ROUND_COUNT // CONTACT_ROUND_COUNT}
+
+
+async def test_downloads_fill_the_round_and_turns_come_at_its_start(fleet):
+    shares = {False: [], True: []}
+    for device, reply in fleet.replies.items():
+        record = await fleet.harness.read_record(device)
+        shares[record.progress.is_download_only].append(reply.next_check_in / SECONDS_PER_HOUR % 1)
+    assert max(shares[False]) < 0.15
+    assert {int(4 * share) for share in shares[True]} == {0, 1, 2, 3}
+
+
+async def test_overdue_devices_get_their_download_but_do_not_inflate_the_cohort(fleet):
+    for _ in range(TURN_ROUND_COUNT):
+        await fleet.run_round(fleet.harness.devices[::10])
+    for _ in range(CONTACT_ROUND_COUNT + 1):
+        replies = await fleet.run_round()
+        assert len(list_trainers(replies)) == pytest.approx(COHORT_SIZE, abs=1)
+        assert all(d.progress[0].version == reply.head_version for d, reply in replies.items())
+
+
+async def test_device_that_is_two_rounds_late_keeps_its_turn(fleet):
+    for _ in range(2):
+        await fleet.run_round([])
+    assert len(list_trainers(await fleet.run_round())) == pytest.approx(3 * COHORT_SIZE, abs=1)
+
+
+async def test_device_without_data_is_no_participant_between_its_turns(fleet):
+    for _ in range(CONTACT_ROUND_COUNT):
+        replies = await fleet.run_round(can_train=False)
+        assert {reply.reason for reply in replies.values()} == {Reason.CANNOT_TRAIN}
+    scan = await FleetScanner(fleet.harness.context).scan(await fleet.harness.read_view())
+    assert scan.count_participants(requires_update=False)[128] == 0
+
+
+async def test_quarantine_counts_turns_and_not_downloads(fleet):
+    device = fleet.harness.devices[7]
+    quarantine = Quarantine(0.0, "norm", probe_time=0.0, remaining_turn_count=2)
+    await fleet.harness.change_record(device, quarantine=quarantine)
+    rounds = [await fleet.run_round([device]) for _ in range(3 * TURN_ROUND_COUNT)]
+    [probe_index] = [index for index, replies in enumerate(rounds) if list_trainers(replies)]
+    assert probe_index >= 2 * TURN_ROUND_COUNT
+
+
+async def test_replies_spread_boots_and_the_retries_of_downloads(fleet, monkeypatch):
+    assert {reply.boot_spread_seconds for reply in fleet.replies.values()} == {0}
+    monkeypatch.setattr(decision, "_SPARE_CONTACT_RATE", 0.002)
+    for device, reply in (await fleet.run_round()).items():
+        record = await fleet.harness.read_record(device)
+        round_count = 2 if record.progress.is_download_only else 1
+        assert reply.boot_spread_seconds == DEVICE_COUNT / 5 / 0.002
+        assert reply.round_seconds == round_count * SECONDS_PER_HOUR
