@@ -12,6 +12,12 @@ from tests.support.simulations import run_sparsefed, simulate_scenario, write_sc
 
 pytestmark = pytest.mark.integration
 
+NO_DEVICE_FAULTS = {"request_loss": 0, "response_loss": 0, "transfer_cut": 0, "reboots_per_day": 0}
+AMPLE_BUDGET = {
+    "training": {"daily_bytes": 400_000},
+    "rounds": {"round_seconds": 2190.0, "cohort_size": 12},
+}
+
 
 def list_events_before_restarts(log_path):
     """Return the last event of a round that the node logged before each restart."""
@@ -42,25 +48,32 @@ def test_outage_of_the_cluster_costs_devices_no_simulated_time(tmp_path):
     assert report["updates"]["applied"] > 0.85 * expected
 
 
-def test_jump_of_all_clocks_changes_no_result_and_rounds_seal_early(tmp_path):
+def test_jump_of_all_clocks_changes_no_result(tmp_path):
     fault = {"at_day": 0.1, "kind": "clock_jump", "target": "all", "phase": "collect"}
     report = simulate_scenario(tmp_path / "jump", cluster={"faults": [fault]})
     assert find_problems(report) == []
     # Device faults make two runs differ by themselves. A timeout costs a third of this budget, and
     # near its end a TCP acknowledgement decides a contact. A reboot races with its last request.
-    fleet = dict.fromkeys(("request_loss", "response_loss", "transfer_cut", "reboots_per_day"), 0.0)
+    fleet = NO_DEVICE_FAULTS
     expected = simulate_scenario(tmp_path / "healthy", fleet=fleet)
     report = simulate_scenario(tmp_path / "equal", fleet=fleet, cluster={"faults": [fault]})
     assert find_problems(report) == []
     assert expected["budget"]["over_budget_refusals"] == 0
     assert (report["updates"], report["rounds"]) == (expected["updates"], expected["rounds"])
-    assert re.search(r'"is_early": ?true', (tmp_path / "jump" / "logs" / "node0.log").read_text())
+
+
+def test_rounds_with_a_complete_cohort_seal_early_across_a_jump_of_all_clocks(tmp_path):
+    # One device that is offline, slow or out of budget keeps its round open until the deadline.
+    fleet = NO_DEVICE_FAULTS | {"availability": 1.0, "late_join_share": 0, "training_seconds": 1}
+    fault = {"at_day": 0.1, "kind": "clock_jump", "target": "all", "phase": "collect"}
+    simulate_scenario(tmp_path, days=0.2, fleet=fleet, cluster={"faults": [fault]}, **AMPLE_BUDGET)
+    seals = re.findall(r'"is_early": ?(true|false)', (tmp_path / "logs" / "node0.log").read_text())
+    assert seals.count("true") > len(seals) / 2, seals
 
 
 def simulate_jump_with_ample_budget(tmp_path, **changes):
     fault = {"at_day": 0.1, "kind": "clock_jump", "target": "all", "phase": "collect"}
-    pace = {"round_seconds": 2190.0, "cohort_size": 12}
-    options = {"training": {"daily_bytes": 400_000}, "rounds": pace, **changes}
+    options = AMPLE_BUDGET | changes
     expected = simulate_scenario(tmp_path / "healthy", **options)
     report = simulate_scenario(tmp_path / "jump", cluster={"faults": [fault]}, **options)
     assert find_problems(report) == []
