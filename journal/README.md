@@ -94,6 +94,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The round benchmark](round-benchmark.md)
 - [What the fixes of 0.3.1 cost in speed](cost-of-fixes.md)
 - [Simulator: threads, greenlets, stages and shards](simulator-speed.md)
+- [Where the time of the main job goes](time-profile.md)
 
 ## Operation
 
