@@ -176,6 +176,7 @@ def test_forecast_falls_back_when_memory_runs_out(monkeypatch, owner, method, ex
     def fail_allocation(*_):
         raise MemoryError
 
+    monkeypatch.setattr("sparsefed.access_point.guarded_predictor._RESIDENT_WEIGHT_COUNT", 0)
     feed = Feed()
     feed.poll(500)
     monkeypatch.setattr(owner, method, fail_allocation)

@@ -1,16 +1,25 @@
 from dataclasses import replace
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
-from sparsefed.forecasting.architecture import ForecasterConfig
+from sparsefed.access_point.guarded_predictor import GuardedPredictor
+from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.blocks import History, generate_blocks
 from sparsefed.forecasting.designs import DESIGNS
+from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.forecasting.series import compute_row_weights, create_signals, create_updated_series
+from sparsefed.model.weights import compute_weights
 from sparsefed.simulation.scenario.traffic import generate_telemetry
 from sparsefed.telemetry.measurements import list_origin_rows
 
 CONFIG = ForecasterConfig(15_000)
+MANIFEST = create_manifest(CONFIG)
+WEIGHTS = compute_weights(MANIFEST, np.ones(MANIFEST.shell_bounds[1], np.int8))
+MODEL = SimpleNamespace(
+    version=1, shell_count=1, is_usable=True, training_slice=None, get_weights=WEIGHTS.copy
+)
 
 
 def list_refits(telemetry, rows, row_limit):
@@ -56,3 +65,26 @@ def test_updated_regression_equals_a_ridge_fit_to_the_known_outcomes():
         coefficients = np.linalg.solve(matrix, weighted @ (target[rows + horizon] - target[rows]))
         expected = target[row] + coefficients @ regressors[:, row]
         assert series.linear_forecasts[row] == pytest.approx(expected, abs=1e-4)
+
+
+@pytest.mark.parametrize("interval_seconds", [5, 300, 3_600])
+def test_passed_on_fits_change_no_output_after_revised_rows_and_gaps(interval_seconds):
+    telemetry = generate_telemetry(1, 1, 1, day_count=8)
+    telemetry = replace(telemetry, start_time=0, interval_seconds=interval_seconds)
+    telemetry.values[2_049:2_066] = np.nan
+
+    def create_predictor():
+        forecaster = Forecaster(MANIFEST, lambda: known)
+        return GuardedPredictor(CONFIG, MODEL, forecaster, lambda: known, false_alarms_per_day=50)
+
+    def predict_last_row(predictor):
+        [outputs] = predictor.generate_outputs(np.array([known.row_count - 1]))
+        surges = outputs.surges
+        return np.hstack([outputs.forecasts, outputs.uppers, surges.probabilities, surges.flags])
+
+    predictor = create_predictor()
+    for row, revised_row in [(2_048, 0), (2_066, 0), (2_080, 0), (2_110, 2_080), (2_110, 2_110)]:
+        telemetry.values[revised_row] *= 1.5 if revised_row else 1
+        known = replace(telemetry, values=telemetry.values[: row + 1].copy())
+        expected = predict_last_row(create_predictor())
+        np.testing.assert_allclose(predict_last_row(predictor), expected, 1e-5)

@@ -20,10 +20,10 @@ import numpy as np
 from sparsefed.access_point.heap import trim_heap
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.blocks import Block, BlockFits, History, generate_blocks
-from sparsefed.forecasting.candidates import GuardInputs, list_batches
+from sparsefed.forecasting.candidates import GuardInputs, SampleForecasts, list_batches
 from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.forecasting.forecaster import Forecaster, ModelSlice
-from sparsefed.forecasting.guard import Guard, Source
+from sparsefed.forecasting.guard import LOCAL_CANDIDATE_COUNT, Guard, Source
 from sparsefed.forecasting.network import Network
 from sparsefed.forecasting.quantiles.distribution import Distribution
 from sparsefed.forecasting.surge.classifier import SurgeClassifier
@@ -35,6 +35,7 @@ from sparsefed.telemetry.measurements import Telemetry
 
 IMMEDIATE_WEIGHT_COUNT = 500_000
 """A forecast waits for the calibration of a slice with at most this many weights."""
+_RESIDENT_WEIGHT_COUNT = 100_000
 _FIRST_GUARD_ROW_COUNT = 32  # The first forecast of a larger slice waits for these samples.
 
 _logger = logging.getLogger(__name__)
@@ -75,6 +76,8 @@ class _SliceSummary:
 
     weight_count: int = 0
     surge_network: SurgeNetwork | None = None
+    network: Network | None = None
+    """Only of a slice with at most `_RESIDENT_WEIGHT_COUNT` weights."""
 
 
 class GuardedPredictor:
@@ -96,6 +99,8 @@ class GuardedPredictor:
         self._upper_factor: float | None = None
         self._classifier: SurgeClassifier | None = None
         self._guard_key: object = None
+        self._guard_samples: tuple[int, object, SampleForecasts] | None = None
+        """The newest guard's row, key and samples, of which the next guard shares most."""
         self._upper_key: object = None
         self._classifier_key: object = None
         self._summary = _SliceSummary()
@@ -178,7 +183,7 @@ class GuardedPredictor:
                 self._upper_key, self._upper_steps = key, self._generate_upper_steps(block)
             if self._guard_key != (guard_key := (key, block.compute_key(guard_row))):
                 self._guard_key = guard_key
-                self._guard_steps = self._generate_guard_steps(block, guard_row)
+                self._guard_steps = self._generate_guard_steps(block, guard_row, key)
             while is_small and self.update_calibration():
                 pass
         if is_training:
@@ -194,35 +199,44 @@ class GuardedPredictor:
     def _cancel_calibration(self) -> None:
         """Free the arrays of an unfinished calibration, and make a new one due."""
         self._guard_steps = self._upper_steps = iter(())
-        self._guard_key = self._upper_key = None
+        self._guard_key = self._upper_key = self._guard_samples = None
 
-    def _generate_guard_steps(self, block: Block, guard_row: int) -> Iterator[bool]:
-        inputs = block.gather_guard_inputs([guard_row], self._summary.weight_count > 0)
-        self._guard = yield from self._fit_guard(block, inputs)
+    def _generate_guard_steps(self, block: Block, guard_row: int, key: object) -> Iterator[bool]:
+        known, has_model = None, self._summary.weight_count > 0
+        if self._guard_samples:
+            row, known_key, samples = self._guard_samples
+            if row <= guard_row and known_key == (key, block.compute_key(row)):
+                known = samples
+        inputs = block.gather_guard_inputs([guard_row], has_model, known=known)
+        self._guard, samples = yield from self._fit_guard(block, inputs)
+        if len(samples.candidates) == LOCAL_CANDIDATE_COUNT + has_model * self._model.shell_count:
+            self._guard_samples = guard_row, (key, block.compute_key(guard_row)), samples
 
     def _generate_upper_steps(self, block: Block) -> Iterator[bool]:
         rows = block.list_calibration_rows()
         forecasts = np.empty(len(rows))
         if pair := block.gather_calibration_inputs(rows, self._summary.weight_count > 0):
-            inputs, guard = pair[0], (yield from self._fit_guard(block, pair[1]))
+            inputs, (guard, _) = pair[0], (yield from self._fit_guard(block, pair[1]))
             for part in list_batches(len(rows)):
                 predict = inputs.select_rows(part).compute_forecasts
                 forecasts[part] = predict(self._get_network(block), [guard])
                 yield True
         self._upper_factor = block.upper_forecaster.fit_factor(rows, forecasts)
 
-    def _fit_guard(self, block: Block, inputs: GuardInputs) -> Generator[bool, None, Guard]:
-        if not inputs.candidates.has_model:
-            return inputs.fit_guards(inputs.candidates.local_candidates)[0]
-        parts = []
-        for part in list_batches(inputs.candidates.row_count):
-            parts.append(
-                inputs.candidates.select_rows(part).compute_candidates(self._get_network(block))
-            )
-            yield True
-        candidate_count = min(map(len, parts))  # The width can change between steps.
-        candidates = np.hstack([part[:candidate_count] for part in parts])
-        return inputs.fit_guards(candidates, self._get_network(block))[0]
+    def _fit_guard(
+        self, block: Block, inputs: GuardInputs
+    ) -> Generator[bool, None, tuple[Guard, SampleForecasts]]:
+        candidates, network, parts = inputs.candidates.local_candidates, None, []
+        if inputs.candidates.has_model:
+            for part in list_batches(inputs.candidates.row_count):
+                network = None
+                yield True
+                network = self._get_network(block)
+                parts.append(inputs.candidates.select_rows(part).compute_candidates(network))
+            candidate_count = min(map(len, parts))  # The width can change between steps.
+            candidates = np.hstack([part[:candidate_count] for part in parts])
+        samples = inputs.collect_forecasts(candidates, network)
+        return inputs.fit_to_forecasts(samples)[0], samples
 
     def _predict_surges(self, block: Block, rows: Rows) -> Surges:
         try:
@@ -252,10 +266,14 @@ class GuardedPredictor:
         if key is None or key != self._summary_key or self._summary.weight_count == 0:
             self._summary, self._summary_key = _SliceSummary(), key
             if weights := self._get_model_slice():
-                network = copy.deepcopy(self._forecaster.create_surge_network(weights))
-                self._summary = _SliceSummary(len(weights[0]), network)
+                surge_network = copy.deepcopy(self._forecaster.create_surge_network(weights))
+                is_resident = is_constant and len(weights[0]) <= _RESIDENT_WEIGHT_COUNT
+                network = self._forecaster.create_network(weights if is_resident else None)
+                self._summary = _SliceSummary(len(weights[0]), surge_network, network)
 
     def _get_network(self, block: Block) -> Network | None:
+        if self._summary.network:
+            return self._summary.network
         if not self._is_small():
             block.release_series()
         return self._forecaster.create_network(self._get_model_slice())

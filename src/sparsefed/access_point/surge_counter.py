@@ -117,7 +117,9 @@ class SurgeCounter:
                 -self._config.horizon_steps - _STORED_ORIGIN_COUNT :
             ]
         )
-        rows, days, is_onset = self._label_rows(telemetry)
+        rows, days, is_onset = self._label_rows(
+            telemetry, min(row_outputs, default=telemetry.row_count)
+        )
         target = telemetry.get_column(self._config.target_column)
         scale = self._config.design.target_scale or compute_target_scale(target)
         for index in np.flatnonzero([row in row_outputs for row in rows]):
@@ -143,7 +145,7 @@ class SurgeCounter:
         """Return the counts of the days before that of the newest row of `telemetry`."""
         last_day = get_last_finished_day(telemetry)
         period = range(last_day + 1 - REPORT_DAY_COUNT, last_day + 1)
-        rows, days, is_onset = self._label_rows(telemetry)
+        rows, days, is_onset = self._label_rows(telemetry, 0)
         is_in_period = (period.start <= days) & (days < period.stop)
         quiet_rows, level_counts = rows[is_in_period & ~is_onset], tuple[int, ...]()
         # Counts of 0 for rows without scores would lower the whole fleet's threshold.
@@ -179,10 +181,10 @@ class SurgeCounter:
             self._days = dict(list(self._days.items())[-_STORED_DAY_COUNT:])
         return self._days.setdefault(day, _DayCounts(day))
 
-    def _label_rows(self, telemetry: Telemetry) -> tuple[Rows, Rows, Mask]:
+    def _label_rows(self, telemetry: Telemetry, first_row: int) -> tuple[Rows, Rows, Mask]:
         """Return the origin rows that have an outcome, its day, and whether it is an onset."""
         target, steps = telemetry.get_column(self._config.target_column), self._config.horizon_steps
-        rows = list_origin_rows(target, steps)
+        rows = first_row + list_origin_rows(target[first_row:], steps)
         thresholds = compute_onset_thresholds(target, rows, compute_default_margin(target))
         days = (telemetry.timestamps[rows + steps] // SECONDS_PER_DAY).clip(0).astype(np.intp)
         return rows, days, target[rows + steps] > thresholds

@@ -29,6 +29,7 @@ from sparsefed.forecasting.candidates import (
     GUARD_ROW_COUNT,
     CandidateInputs,
     GuardInputs,
+    SampleForecasts,
     gather_guard_inputs,
     measure_local_errors,
 )
@@ -89,6 +90,7 @@ class BlockFits:
 
     key: object = None
     later_values: Floats = field(default_factory=lambda: np.empty((0, 0), np.float32))
+    own_scale: float | None = None
     regressions: dict[float, Fit] = field(default_factory=dict)
     errors: ErrorStatistics | None = None
     mixture: ScaleMixture | None = None
@@ -119,17 +121,16 @@ class Block:
             SECONDS_PER_DAY / telemetry.interval_seconds,
             len(whole_target) - telemetry.row_count,
         )
-        self._scale = config.design.target_scale or compute_target_scale(self._fitted_target)
-        self._fitted_rows = list_fitted_rows(
-            config.design, self._fitted_target, config.horizon_steps
-        )
-        self.has_fit = len(self._fitted_rows) >= MINIMUM_TRAINING_ROW_COUNT
-        """Without it, the forecast is persistence, and there is no guard or classifier."""
         self.fits = BlockFits(
             self.compute_key(self.first_row), telemetry.values[fitted_row_count:].copy()
         )
         self._series: dict[float, Series] = {}
         self._examples: Examples | None = None
+
+    @property
+    def has_fit(self) -> bool:
+        """Without it, the forecast is persistence, and there is no guard or classifier."""
+        return len(self._fitted_rows) >= MINIMUM_TRAINING_ROW_COUNT
 
     def compute_key(self, last_row: int) -> tuple[int, int, int]:
         """Return a value that identifies the rows up to `last_row`."""
@@ -167,14 +168,17 @@ class Block:
         has_model: bool,
         sample_count: int = GUARD_ROW_COUNT,
         has_branch: bool = True,
+        known: SampleForecasts | None = None,
     ) -> GuardInputs:
+        """`known` must be of an earlier guard of this block."""
         rows = self._labelled_rows
         counts = (rows + self._config.horizon_steps).searchsorted(guard_rows, "right").tolist()
         errors = self._get_error_statistics()
-        series = self._get_series(self._scale, 0 if has_model else None)
+        first_input_row = int(rows[counts[0] - 1]) if known else 0
+        series = self._get_series(self._scale, first_input_row if has_model else None)
         has_branch &= self._config.design.has_quantile_branch
         return gather_guard_inputs(
-            series, rows, counts, errors, has_model, sample_count, has_branch
+            series, rows, counts, errors, has_model, sample_count, has_branch, known
         )
 
     def gather_calibration_inputs(
@@ -202,8 +206,8 @@ class Block:
         ]
         series = self._get_series(self._scale)
         # Each limit clips, so together they clip to what they make of the two infinities.
-        lowest, highest = limit_forecasts(np.array([[-np.inf], [np.inf]]), self._target, rows)
-        bounds = self._schedule.bound_forecasts(rows, np.array([lowest, highest]))
+        bounds = limit_forecasts(np.array([[-np.inf], [np.inf]]), self._target, rows)
+        bounds = self._schedule.bound_forecasts(rows, bounds)
         return ForecastInputs(
             self.fits.mixture,
             candidates,
@@ -283,6 +287,20 @@ class Block:
         return surges.add_onsets(loads > thresholds, FORECAST_PROBABILITY)
 
     @cached_property
+    def _fitted_rows(self) -> Rows:
+        config = self._config
+        return list_fitted_rows(config.design, self._fitted_target, config.horizon_steps)
+
+    @cached_property
+    def _own_scale(self) -> float:
+        self.fits.own_scale = self.fits.own_scale or compute_target_scale(self._fitted_target)
+        return self.fits.own_scale
+
+    @property
+    def _scale(self) -> float:
+        return self._config.design.target_scale or self._own_scale
+
+    @cached_property
     def _labelled_rows(self) -> Rows:
         """The fitted origins, and the later ones with an outcome."""
         start = self.first_row + 1 - self._config.horizon_steps
@@ -294,20 +312,14 @@ class Block:
         return UpperForecaster(self._target, self._config.horizon_steps, self.first_row + 1)
 
     def _gather_branch_inputs(self, rows: Rows, scales: Sequence[float]) -> list[BranchInputs]:
-        own_scale, horizon_steps = (
-            compute_target_scale(self._fitted_target),
-            self._config.horizon_steps,
-        )
-        return [
-            BranchInputs.from_statistics(statistics, len(self.telemetry.columns))
-            for statistics in list_statistics(
-                self.telemetry, rows, horizon_steps, scales, own_scale
-            )
-        ]
+        telemetry, horizon_steps = self.telemetry, self._config.horizon_steps
+        statistics = list_statistics(telemetry, rows, horizon_steps, scales, self._own_scale)
+        return [BranchInputs.from_statistics(x, len(telemetry.columns)) for x in statistics]
 
     def _get_series(self, scale: float, first_input_row: int | None = None) -> Series:
         """Return a series with the networks' inputs from `first_input_row` on, if that is given."""
-        needs_all_inputs = first_input_row is not None and first_input_row < self.first_row
+        later_row = self.first_row + 1 - self._config.horizon_steps
+        needs_all_inputs = first_input_row is not None and first_input_row < later_row
         if scale not in self._series or (needs_all_inputs and self._series[scale].input_offset):
             if not self._keeps_series:
                 self.release_series()
@@ -341,8 +353,8 @@ class Block:
             or examples.first_input_row > first_input_row
         ):
             examples = self._examples = None
-            examples = create_examples(series, margin, first_input_row)
-            examples = self._examples = replace(examples, labelled_rows=self._labelled_rows)
+            examples = create_examples(series, margin, first_input_row, self._labelled_rows)
+            self._examples = examples
         return examples
 
     def _limit_to_recorded_range(self, values: Values, factor: float = PEAK_FACTOR) -> Values:

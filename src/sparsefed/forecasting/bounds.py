@@ -34,16 +34,19 @@ def compute_change_shares(series: Series, origin_rows: Rows) -> Floats:
     latest, scaling = series.latest_values, series.scaling
     levels = latest - scaling.standardize_target(np.zeros(1))
     changes = np.maximum(series.linear_forecasts, series.floors) - latest
-    past_changes = np.pad(changes, (series.horizon_steps, 0))[: len(changes)]  # At their outcomes.
+    delay = np.zeros(series.horizon_steps, np.float32)
+    past_changes = np.concatenate([delay, changes])[: len(changes)]  # At their outcomes.
+    count = len(latest) - int(origin_rows.min(initial=len(latest) - 1))
     actual, predicted = (
-        compute_rolling_means(np.square(values), row_count) + 1e-30
+        compute_rolling_means(np.square(values), row_count, count)[origin_rows - len(latest)]
+        + 1e-30
         for values in (levels, past_changes)
     )
     shares: Floats = np.square(np.minimum(_MAXIMUM_SQUARE_RATIO * actual, predicted) / predicted)
     if series.design.target_scale is None:  # Such a day is too small for the fitted scale.
         shares *= np.sqrt(actual) * scaling.deviations[0] > _IDLE_LEVEL
-    shares[_find_new_low_levels(series, row_count)] = 0
-    return shares[origin_rows] * _compute_rare_load_shares(series, origin_rows)
+    shares[_find_new_low_levels(series, row_count)[origin_rows]] = 0
+    return shares * _compute_rare_load_shares(series, origin_rows)
 
 
 def _find_new_low_levels(series: Series, rows_per_day: int) -> NDArray[np.bool_]:
@@ -116,10 +119,13 @@ def limit_forecasts(
     factor: float = PEAK_FACTOR,
 ) -> NDArray[np.floating]:
     """Clip each forecast to `factor` times the extremes of `target` up to its origin."""
-    lowest, highest = (
-        extreme.accumulate(extreme(target, 0), dtype=np.float64)[origin_rows]
-        for extreme in (np.fmin, np.fmax)
-    )
+    start = int(origin_rows.min(initial=len(target)))
+
+    def accumulate_extremes(extreme: np.ufunc) -> NDArray[np.float64]:
+        values = extreme(target[start:], extreme.reduce(target[:start], initial=0))
+        return extreme.accumulate(values, dtype=np.float64)[origin_rows - start]
+
+    lowest, highest = map(accumulate_extremes, (np.fmin, np.fmax))
     return np.asarray(forecasts.clip(factor * lowest, factor * highest))
 
 

@@ -87,40 +87,63 @@ class CandidateInputs:
         return np.asarray(np.maximum(means, self.network_terms[-1]), np.float32)
 
 
-class BranchSamples(NamedTuple):
-    """The samples on which guards judge the quantile branch."""
+class SampleForecasts(NamedTuple):
+    """The standardized forecasts from the ascending origin `rows`, which are the last axis."""
 
-    inputs: BranchInputs
-    indices: Rows
-    ages: NDArray[np.float32]
+    rows: Rows
+    candidates: Floats
+    branch_means: Floats
+    """Without and with the correction, for as many of the newest rows as a guard has needed."""
 
 
 @dataclass(frozen=True)
 class GuardInputs:
     """The samples of several guards, each of which knows the outcomes up to another row."""
 
-    candidates: CandidateInputs
+    rows: Rows
     targets: Floats
     ages: NDArray[np.float32]
     """`[guard, sample]`, in rows. It is infinite for a sample that a guard omits."""
+    branch_ages: NDArray[np.float32]
+    """The same for the newest samples, on which guards judge the quantile branch."""
     history: ErrorStatistics
     cold_start_holdouts: NDArray[np.bool_] | None
-    branch: BranchSamples | None
+    known: SampleForecasts | None
+    """Of an earlier guard, with the same weights."""
+    candidates: CandidateInputs
+    """Of the samples after those of `known`."""
+    branch: BranchInputs | None
+    """Of the newest of those."""
 
     def fit_guards(self, candidates: Floats, network: Network | None = None) -> list[Guard]:
-        """`candidates` is the result of `compute_candidates(network)` for all samples."""
-        errors = candidates - self.targets
+        """`candidates` is the result of `self.candidates.compute_candidates(network)`."""
+        return self.fit_to_forecasts(self.collect_forecasts(candidates, network))
+
+    def collect_forecasts(self, candidates: Floats, network: Network | None) -> SampleForecasts:
+        """Return the forecasts of all samples. The arguments are those of `fit_guards`."""
+        means = np.empty((2, 0), np.float32)
+        if branch := self.branch:
+            samples = self.candidates.select_rows(np.s_[-branch.pretrained_outputs.shape[1] :])
+            means = np.array([samples.compute_branch_means(branch, x) for x in (None, network)])
+        if known := self.known:
+            indices = known.rows.searchsorted(self.rows[: len(self.rows) - candidates.shape[1]])
+            count = min(len(candidates), len(known.candidates))
+            candidates = np.hstack([known.candidates[:count, indices], candidates[:count]])
+            indices -= len(known.rows) - known.branch_means.shape[1]
+            means = np.hstack([known.branch_means[:, indices[indices >= 0]], means])
+        return SampleForecasts(self.rows, candidates, means)
+
+    def fit_to_forecasts(self, forecasts: SampleForecasts) -> list[Guard]:
+        errors = forecasts.candidates - self.targets
         guards = [
             guard.limit_short_term(self.targets[ages < SHORT_TERM_RANGE_ROW_COUNT])
             for guard, ages in zip(self._fit_shares(errors), self.ages, strict=True)
         ]
-        if self.branch is None or self.history.mean_square == 0:
+        if self.branch_ages.size == 0 or self.history.mean_square == 0:
             return guards
-        inputs, indices, ages = self.branch
-        samples = self.candidates.select_rows(indices)
-        means = [samples.compute_branch_means(inputs, each) for each in (None, network)]
-        branch_errors = np.array(means) - self.targets[indices]
-        return fit_branch_trusts(guards, errors[:, indices], branch_errors, ages.astype(np.float64))
+        newest, ages = np.s_[..., -self.branch_ages.shape[1] :], self.branch_ages.astype(np.float64)
+        branch_errors = forecasts.branch_means[newest] - self.targets[newest]
+        return fit_branch_trusts(guards, errors[newest], branch_errors, ages)
 
     def _fit_shares(self, errors: Floats) -> list[Guard]:
         holdouts = self.cold_start_holdouts
@@ -140,6 +163,7 @@ def gather_guard_inputs(
     has_model: bool,
     sample_count: int = GUARD_ROW_COUNT,
     has_branch: bool = False,
+    known: SampleForecasts | None = None,
 ) -> GuardInputs:
     """Return the inputs of guards that know the outcomes of the first `known_counts` of `rows`.
 
@@ -158,20 +182,22 @@ def gather_guard_inputs(
             ]
         ages[index, samples] = rows[count - 1] - rows[samples]
     is_used = np.isfinite(ages).any(axis=0)
-    rows, ages, branch = rows[is_used], ages.compress(is_used, axis=1), None
-    if has_branch:
-        later_counts = np.cumsum(np.isfinite(ages[:, ::-1]), axis=1)[:, ::-1]
-        branch_ages = np.where(later_counts <= BRANCH_SAMPLE_COUNT, ages, np.float32(np.inf))
-        indices = np.flatnonzero(np.isfinite(branch_ages).any(axis=0))
-        inputs = gather_branch_inputs(series, rows[indices])
-        branch = BranchSamples(inputs, indices, branch_ages[:, indices])
+    rows, ages = rows[is_used], ages.compress(is_used, axis=1)
+    later_counts = np.cumsum(np.isfinite(ages[:, ::-1]), axis=1)[:, ::-1]
+    branch_ages = np.where(later_counts <= BRANCH_SAMPLE_COUNT, ages, np.float32(np.inf))
+    start = int(np.isfinite(branch_ages).any(axis=0).argmax()) if has_branch else len(rows)
+    # An older row never becomes a sample again. The newest one is always gathered.
+    known_count = int(rows[:-1].searchsorted(known.rows[-1], "right")) if known else 0
     return GuardInputs(
-        CandidateInputs.from_series(series, rows, has_model),
+        rows,
         series.latest_values[rows + series.horizon_steps],
         ages,
+        branch_ages[:, start:],
         history,
         holdouts[:, is_used] if is_cold else None,
-        branch,
+        known,
+        CandidateInputs.from_series(series, rows[known_count:], has_model),
+        gather_branch_inputs(series, rows[max(start, known_count) :]) if has_branch else None,
     )
 
 

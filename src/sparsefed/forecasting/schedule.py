@@ -38,6 +38,7 @@ class Schedule:
         self._lags = np.rint(_DAY_LAGS * rows_per_day).astype(np.intp).clip(min=1)
         rows_per_hour = round(rows_per_day / HOURS_PER_DAY)
         self._shifts = {0, rows_per_hour, -rows_per_hour}  # Daylight saving time moves every job.
+        self._reliable_runs: dict[bytes, Values] = {}
 
     def raise_forecasts(self, origin_rows: Rows, forecasts: Values) -> Values:
         """Return `forecasts`, raised to the load of each job that is due and reliable."""
@@ -61,9 +62,11 @@ class Schedule:
         return np.asarray(np.fmax(uppers, _UPPER_FACTOR * runs[:, -1]))
 
     def _find_reliable_runs(self, origin_rows: Rows) -> Values:
-        return self._find_runs(
-            self._target, origin_rows, self._horizon_steps, _RECENT_RUN_COUNT, FORECAST_PROBABILITY
-        )
+        """Keep the last result, which the forecast and the surge flag both need."""
+        if (key := origin_rows.tobytes()) not in self._reliable_runs:
+            arguments = self._horizon_steps, _RECENT_RUN_COUNT, FORECAST_PROBABILITY
+            self._reliable_runs = {key: self._find_runs(self._target, origin_rows, *arguments)}
+        return self._reliable_runs[key]
 
     def _find_runs(
         self,
@@ -79,23 +82,29 @@ class Schedule:
         The prior is how often the device's rises to this load recurred, at any time.
         """
         rows = origin_rows + self._first_index
-        means = np.nancumsum(np.abs(target), dtype=np.float64)[rows] / (rows + 1)
+        means = np.add.accumulate(np.fmax(np.abs(target), 0), dtype=np.float64)[rows] / (rows + 1)
         due_runs = np.full((len(rows), 2), np.nan)
         for (period, weights), shift in product(_LAG_WEIGHTS.items(), self._shifts):
             lags = self._lags + shift * (period < _DAY_LAGS)
-            origins, outcomes = _gather_steps(target, rows, lags, lead)
-            recent = np.nan_to_num(outcomes[:, period - 1 :: period][:, :recent_count])
+            recent = _gather_values(
+                target, rows, lags[period - 1 :: period][:recent_count], lead, lead
+            )
+            recent[np.isnan(recent)] = 0
             recent.sort()
             loads = recent[:, -2]
+            is_job = (loads - means) / _RISE_FACTOR > np.abs(target[rows])
+            is_rare = loads > RARE_FACTOR * means
+            if not (is_job | is_rare).any():
+                continue
+            origins, outcomes = _gather_steps(target, rows, lags, lead)
             thresholds = loads[:, None] / _RISE_FACTOR
             # A job that has already started says nothing about one that has not.
             is_comparable = (origins < thresholds) == (target[rows, None] < thresholds)
             trials = weights * (is_comparable & ~np.isnan(origins) & ~np.isnan(outcomes))
             runs = trials * (outcomes >= thresholds)
-            is_job = (loads - means) / _RISE_FACTOR > np.abs(target[rows])
             run_counts = np.count_nonzero(runs, axis=1)
             is_job &= run_counts > 2  # A load that is not rare often occurs twice by chance.
-            is_job |= (loads > RARE_FACTOR * means) & (run_counts > 1)
+            is_job |= is_rare & (run_counts > 1)
             if shift:  # The last run must have started at this time instead of the earlier one.
                 starts, ends = _gather_steps(target, rows, lags[period - 1] + np.r_[0, shift], lead)
                 is_rise = (starts < thresholds) & (ends >= thresholds)
@@ -114,12 +123,13 @@ class Schedule:
 
 def _gather_steps(target: Floats, rows: Rows, lags: Rows, lead: int) -> list[Values]:
     """Return the values `lags` before each of `rows`, and those `lead` rows later, or NaN."""
+    return [_gather_values(target, rows, lags, lead, offset) for offset in (0, lead)]
+
+
+def _gather_values(target: Floats, rows: Rows, lags: Rows, lead: int, offset: int) -> Values:
     past_rows = rows[:, None] - lags
     is_known = (past_rows >= 0) & (lags >= lead)
-    return [
-        np.where(is_known, target.take(past_rows + offset, mode="clip"), np.nan)
-        for offset in (0, lead)
-    ]
+    return np.where(is_known, target.take(past_rows + offset, mode="clip"), np.nan)
 
 
 def _measure_recurrence(target: Values, threshold: float, lag: int, lead: int, shift: int) -> float:

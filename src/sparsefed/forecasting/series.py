@@ -182,7 +182,7 @@ def create_updated_series(
 
     The result for a row depends on no row after it. `fit` is the result of an earlier call, and
     saves time. With it and without `needs_all_inputs`, the networks' inputs are only
-    valid from the last fitted row on.
+    valid from `Fit.later_row` on.
     """
     if fit is None:
         fit, signals, regressors = _fit_rows(design, telemetry, horizon_steps, row_count)

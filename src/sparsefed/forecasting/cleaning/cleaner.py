@@ -83,7 +83,7 @@ def clean_telemetry(telemetry: Telemetry) -> CleanedTelemetry:
             if kind is not None:
                 start_time, end_time = (telemetry.start_time + interval * rows[[0, -1]]).tolist()
                 faults.append(ValueFault(kind, name, start_time, end_time))
-        if not np.array_equal(column, values[:, index], equal_nan=True):
+        if column.tobytes() != values[:, index].tobytes():
             values = values.copy() if values is telemetry.values else values
             values[:, index] = column
     if values is telemetry.values:
@@ -129,7 +129,7 @@ def _replace_overflows(column: Floats) -> _Findings:
     if np.count_nonzero(column < 0) > _MAXIMUM_NEGATIVE_SHARE * len(column):
         return
     is_overflow = (column < 0) | (column == _INTEGER_LIMITS[:, None]).any(axis=0)
-    earlier, newest = np.split(column, [-_UNCONFIRMED_ROW_COUNT])
+    earlier, newest = column[:-_UNCONFIRMED_ROW_COUNT], column[-_UNCONFIRMED_ROW_COUNT:]
     if _is_dense(earlier):
         is_overflow[len(earlier) :] |= newest / OVERFLOW_RATIO > np.fmax.reduce(earlier)
     yield from _repeat_previous_values(column, list_runs(is_overflow))
@@ -168,17 +168,18 @@ def _remove_constant_runs(column: Floats, constant_runs: _RunsByKind) -> _Findin
 
 def _remove_counter_runs(column: Floats, features: list[Floats], rows_per_day: int) -> _Findings:
     rows, values = _select_nonzero(column)
-    if rises := [rows[start:stop] for start, stop in find_rising_runs(values)]:
-        # A counter and a span in another unit, or an outlier, hide each other. So those are found
-        # first, without the rows that may be a counter.
-        others = column.copy()
-        others[np.concatenate(rises)] = np.nan
-        for _, span in _convert_units(others, features, rows_per_day):
-            rows = np.setdiff1d(rows, span[np.isnan(others[span])], assume_unique=True)
-        was_observed = ~np.isnan(others)
-        bound_outliers(others, rows_per_day)
-        rows = rows[~(was_observed & np.isnan(others))[rows]]
-        values = column.take(rows)
+    if not (rises := [rows[start:stop] for start, stop in find_rising_runs(values)]):
+        return
+    # A counter and a span in another unit, or an outlier, hide each other. So those are found
+    # first, without the rows that may be a counter.
+    others = column.copy()
+    others[np.concatenate(rises)] = np.nan
+    for _, span in _convert_units(others, features, rows_per_day):
+        rows = np.setdiff1d(rows, span[np.isnan(others[span])], assume_unique=True)
+    was_observed = ~np.isnan(others)
+    bound_outliers(others, rows_per_day)
+    rows = rows[~(was_observed & np.isnan(others))[rows]]
+    values = column.take(rows)
     for start, stop in find_counter_runs(values, rows, rows_per_day):
         if stop < len(rows) or column[-1] == 0:
             column[rows[start:stop]] = np.nan
@@ -210,7 +211,8 @@ def _convert_units(column: Floats, features: list[Floats], rows_per_day: int) ->
 
 
 def _is_dense(column: Floats) -> bool:
-    return bool(np.sum(np.abs(column) > 0) > _DENSE_SHARE * np.sum(~np.isnan(column)))
+    magnitudes = np.abs(column)
+    return bool(np.count_nonzero(magnitudes > 0) > _DENSE_SHARE * np.count_nonzero(magnitudes >= 0))
 
 
 def _select_nonzero(column: Floats) -> tuple[Rows, Floats]:

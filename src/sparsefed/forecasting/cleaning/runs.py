@@ -37,6 +37,8 @@ _OVERNIGHT_DAY_SHARE = 0.75
 
 def list_runs(mask: NDArray[np.bool_], minimum_length: int = 1) -> list[Span]:
     """Return the runs of at least `minimum_length` true elements."""
+    if np.count_nonzero(mask) < minimum_length:
+        return []
     padded = np.zeros(len(mask) + 2, np.bool_)
     padded[1:-1] = mask
     bounds = np.flatnonzero(padded[1:] != padded[:-1]).reshape(-1, 2)
@@ -87,12 +89,10 @@ def find_frozen_values(values: Floats, index: int, rows_per_day: int) -> list[Sp
     column = np.abs(values[:, index])
     is_repeat = (column[1:] == column[:-1]) & (column[1:] > 0)
     runs = list_runs(is_repeat, get_minimum_run_length(rows_per_day))
+    if not runs:
+        return []
     is_other = (column[1:] > 0) & ~_mark_spans(runs, len(is_repeat))
-    if (
-        not runs
-        or is_other.sum() < rows_per_day
-        or is_repeat[is_other].mean() > _MAXIMUM_GAUGE_REPEAT_SHARE
-    ):
+    if is_other.sum() < rows_per_day or is_repeat[is_other].mean() > _MAXIMUM_GAUGE_REPEAT_SHARE:
         return []
     idle_level, peak = select_quantiles(column[1:][is_other], [_EXTREME_SHARE, 1])
     run_values = [float(column[start]) for start, _ in runs]
@@ -119,6 +119,7 @@ def find_frozen_rows(values: Floats, rows_per_day: int) -> list[Span]:
     is_repeat = values[1:] == values[:-1]
     runs = list_runs(np.logical_and.reduce([*is_repeat.T]), get_minimum_run_length(rows_per_day))
     is_other = ~_mark_spans(runs, len(is_repeat))
+    runs = [run for run in runs if np.count_nonzero(values[run[0]]) > 1]
     if not runs or is_other.sum() < _MINIMUM_REFERENCE_DAY_COUNT * rows_per_day:
         return []
     is_volatile = is_repeat[is_other].mean(axis=0) <= _MAXIMUM_REPEAT_SHARE
@@ -126,20 +127,21 @@ def find_frozen_rows(values: Floats, rows_per_day: int) -> list[Span]:
     is_count = is_volatile & ~(others % 1 > 0).any(axis=0)
 
     def is_frozen(row: Floats) -> bool:
+        if np.count_nonzero(row[is_volatile]) < 2:
+            return False
         ranks = (others < row).mean(axis=0)[is_count]
-        has_usual_count = (np.minimum(ranks, 1 - ranks) > _EXTREME_SHARE).any()
-        return bool(has_usual_count and np.count_nonzero(row[is_volatile]) > 1)
+        return bool((np.minimum(ranks, 1 - ranks) > _EXTREME_SHARE).any())
 
     return [(start, stop + 1) for start, stop in runs if is_frozen(values[start])]
 
 
 def find_rising_runs(values: Floats) -> list[Span]:
     """Return the runs of `values` with many increases and no decrease."""
-    changes = np.diff(values.astype(np.float64))
+    is_rise = values[1:] > values[:-1]
     return [
         (start, stop + 1)
-        for start, stop in list_runs(changes >= 0, _MINIMUM_RISE_COUNT)
-        if np.count_nonzero(changes[start:stop]) >= _MINIMUM_RISE_COUNT
+        for start, stop in list_runs(values[1:] >= values[:-1], _MINIMUM_RISE_COUNT)
+        if np.count_nonzero(is_rise[start:stop]) >= _MINIMUM_RISE_COUNT
     ]
 
 

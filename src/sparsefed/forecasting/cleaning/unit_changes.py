@@ -37,10 +37,9 @@ def find_unit_change(
     if len(values) < 2 * _MINIMUM_VALUE_COUNT:
         return None
     logs = np.log(np.abs(values))
-    lowest, median, highest = select_quantiles(logs, [0, 0.5, 1])
-    if highest - lowest < _MINIMUM_SHIFT:
+    if logs.max() - logs.min() < _MINIMUM_SHIFT:
         return None
-    logs -= median
+    logs -= select_quantiles(logs, [0.5])
 
     def is_long(span_rows: Rows) -> bool:
         return len(span_rows) >= _MINIMUM_VALUE_COUNT and includes_night(span_rows, rows_per_day)

@@ -75,10 +75,15 @@ class Examples:
         return np.vstack([self.onset_inputs.take(rows, axis=1), context, *(pooling @ windows)])
 
 
-def create_examples(series: Series, margin: float | None = None, first_row: int = 0) -> Examples:
+def create_examples(
+    series: Series,
+    margin: float | None = None,
+    first_row: int = 0,
+    labelled_rows: Rows | None = None,
+) -> Examples:
     """Return the examples of `series`, with inputs from `first_row` on.
 
-    Without `margin`, it is that of the whole series.
+    `margin` and `labelled_rows` default to those of the whole series.
     """
     target, horizon = series.telemetry.values[:, 0], series.horizon_steps
     if margin is None:
@@ -105,8 +110,9 @@ def create_examples(series: Series, margin: float | None = None, first_row: int 
     channels = series.channels[:, -count:]
     if series.design.has_surge_anomalies:
         channels = stack_arrays(_generate_anomalies(loads, series, count), count)
-    rows = list_fitted_rows(series.design, target, horizon)
-    return Examples(series, margin, inputs, channels, is_onset, rows, first_row)
+    if labelled_rows is None:
+        labelled_rows = list_fitted_rows(series.design, target, horizon)
+    return Examples(series, margin, inputs, channels, is_onset, labelled_rows, first_row)
 
 
 def _generate_anomalies(loads: Floats, series: Series, count: int) -> Iterator[Floats]:

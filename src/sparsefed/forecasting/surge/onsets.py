@@ -1,5 +1,7 @@
 """The definition of a surge onset. `target` is in its own unit, with NaN for missing rows."""
 
+from functools import reduce
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -26,6 +28,8 @@ def compute_onset_thresholds(target: Values, origin_rows: Rows, margin: float) -
     """
     is_observed = ~np.isnan(target)
     padded = np.concatenate([np.full(RECENT_ROW_COUNT, np.nan), target[is_observed]])
-    recent = padded[np.cumsum(is_observed)[origin_rows] + np.arange(RECENT_ROW_COUNT)[:, None]]
-    maxima: Values = np.maximum(np.fmax.reduce(recent, axis=0), 0)
+    counts = np.add.accumulate(is_observed, dtype=np.intp)[origin_rows]
+    maxima: Values = np.maximum(
+        reduce(np.fmax, (padded[i:][counts] for i in range(RECENT_ROW_COUNT))), 0
+    )
     return _ONSET_FACTOR * maxima + margin
