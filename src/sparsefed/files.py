@@ -4,7 +4,6 @@ import contextlib
 import errno
 import glob
 import os
-import tempfile
 import time
 from collections.abc import Iterable
 from pathlib import Path
@@ -37,7 +36,7 @@ def write_with_cleanup(
     if (descriptor := _open_unnamed_file(path.parent)) is None:
         _write_named_file(path, chunks, mode, keeps_owner, _TEMPORARY_PREFIX)
         return
-    temporary_path = path.with_name(f"{_TEMPORARY_PREFIX}{os.urandom(4).hex()}.tmp")
+    temporary_path = _create_temporary_path(path, _TEMPORARY_PREFIX)
     try:
         with os.fdopen(descriptor, "wb") as file:
             _write_content(file, path, chunks, mode, keeps_owner)
@@ -55,6 +54,10 @@ def write_with_cleanup(
 def get_descriptor_path(descriptor: int) -> Path:
     """Return a path that opens the file anew, even if it has no name. It exists only with /proc."""
     return Path(f"/proc/self/fd/{descriptor}")
+
+
+def _create_temporary_path(path: Path, prefix: str) -> Path:
+    return path.parent / f"{prefix}{os.urandom(4).hex()}.tmp"
 
 
 def _link_descriptor(descriptor: int, path: Path) -> None:
@@ -81,8 +84,9 @@ def _delete_abandoned_files(directory: Path) -> None:
 def _write_named_file(
     path: Path, chunks: Iterable[bytes | memoryview], mode: int, keeps_owner: bool, prefix: str
 ) -> None:
-    descriptor, name = tempfile.mkstemp(dir=path.parent, prefix=prefix, suffix=".tmp")
-    temporary_path = Path(name)
+    # `tempfile` imports `shutil`, `bz2` and `lzma`, which take 0.5 MB of the smallest tier.
+    temporary_path = _create_temporary_path(path, prefix)
+    descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
     try:
         with os.fdopen(descriptor, "wb") as file:
             _write_content(file, path, chunks, mode, keeps_owner)

@@ -7,7 +7,7 @@ from sparsefed.forecasting.features import HISTORY_ROW_COUNT
 from sparsefed.protocol.tiers import TIERS
 
 _M_MMAP_THRESHOLD = -3  # From glibc's malloc.h.
-_MMAP_THRESHOLD_BYTES = 128 << 10
+_MMAP_THRESHOLD_BYTES = 96 << 10  # Below all columns of a fit's rows, and above one in float64.
 _SMALLEST_TIER_CELL_COUNT = 40_320
 _TARGET_COST_COLUMN_COUNT = 3  # The target's own inputs take as much memory as this many columns.
 _C_LIBRARY = ctypes.CDLL(None)

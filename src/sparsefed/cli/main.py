@@ -91,23 +91,36 @@ def _open_closed_streams() -> None:
             setattr(sys, name, os.fdopen(descriptor, mode, errors="replace", closefd=False))
 
 
+class _HelpFormatter(argparse.HelpFormatter):
+    """Without a width, it imports `shutil`, `bz2` and `lzma`: 0.5 MB of the smallest tier."""
+
+    def __init__(self, prog: str) -> None:
+        terminal_width = os.get_terminal_size(1).columns if os.isatty(1) else 0
+        variable = os.environ.get("COLUMNS", "")
+        width = (int(variable) if variable.isdecimal() else 0) or terminal_width or 80
+        super().__init__(prog, width=width - 2)
+
+
 def _create_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
         prog="sparsefed",
         description="Federated training for devices with a hard daily byte budget.",
         epilog="Run 'sparsefed COMMAND --help' for a command's options.",
+        formatter_class=_HelpFormatter,
     )
     parser.add_argument("--version", action="version", version=f"sparsefed {VERSION}")
     subparsers = parser.add_subparsers(dest="command", metavar="COMMAND", required=True)
     for command, summary in COMMANDS.items():
-        subparsers.add_parser(command, help=summary)
+        subparsers.add_parser(command, help=summary, formatter_class=_HelpFormatter)
     return parser
 
 
 def _dispatch_command(command: str, command_line: Sequence[str]) -> int:
     package = "sparsefed.cli.operations" if command in OPERATOR_COMMANDS else "sparsefed.cli"
     module = importlib.import_module(f"{package}.{command.replace('-', '_')}")
-    parser = argparse.ArgumentParser(prog=f"sparsefed {command}", description=COMMANDS[command])
+    parser = argparse.ArgumentParser(
+        prog=f"sparsefed {command}", description=COMMANDS[command], formatter_class=_HelpFormatter
+    )
     module.add_arguments(parser)
     exit_status: int = module.run_command(parser.parse_args(command_line))
     sys.stdout.flush()

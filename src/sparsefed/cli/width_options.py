@@ -3,10 +3,11 @@
 import argparse
 import logging
 import math
-import shutil
+import os
 import signal
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
 
 from sparsefed.access_point.width.control import WidthControl
 from sparsefed.access_point.width.decision import DEFAULT_HOLD_ROW_COUNT, Width, WidthPolicy
@@ -97,8 +98,14 @@ def _check_arguments(arguments: argparse.Namespace) -> None:
             f"--hook-timeout-seconds must be above 0 and at most "
             f"{_MAXIMUM_HOOK_TIMEOUT_SECONDS}, not {seconds:g}"
         )
-    if arguments.on_change is not None and shutil.which(arguments.on_change) is None:
+    if arguments.on_change is not None and not _is_executable(arguments.on_change):
         raise InputError(
             f"--on-change {arguments.on_change!r} is not an executable file. It runs without a "
             "shell, so put any arguments into a script"
         )
+
+
+def _is_executable(program: str) -> bool:
+    """Like `shutil.which`, whose imports would take 0.5 MB of the smallest tier."""
+    paths = [Path(name, program) for name in ([""] if "/" in program else os.get_exec_path())]
+    return any(os.access(path, os.X_OK) and path.is_file() for path in paths)

@@ -10,8 +10,8 @@ from numpy.typing import NDArray
 
 from sparsefed.model.manifest import Manifest
 
-# Temporaries of this many elements stay in the L2 cache.
-_CHUNK_SIZE = 1 << 16
+# Temporaries of this many elements stay in the L2 cache, and add little to an agent's peak.
+_CHUNK_SIZE = 1 << 14
 _SAMPLES_PER_DRAW = 4
 # The standard deviation of a uniform int16.
 _SAMPLE_DEVIATION = 2**15 / math.sqrt(3)

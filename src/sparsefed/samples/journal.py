@@ -2,7 +2,6 @@
 
 import logging
 import os
-import shutil
 import stat
 from contextlib import suppress
 from dataclasses import dataclass
@@ -77,7 +76,9 @@ class Journal:
         if self._directory:
             with suppress(OSError):
                 self._check_directory()
-                shutil.rmtree(self._directory)
+                for path in self._directory.iterdir():
+                    path.unlink()
+                self._directory.rmdir()
 
     def _check_directory(self) -> None:
         """Every user may create names in the parent directory."""

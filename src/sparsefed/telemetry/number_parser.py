@@ -17,8 +17,9 @@ _MISSING_VALUE = re.compile(
     re.IGNORECASE,
 )
 _MAXIMUM_MAGNITUDE = float(np.finfo(np.float32).max)
-_MINUS_SIGN = "\N{MINUS SIGN}"
-_GROUP_SEPARATORS = " '\N{NARROW NO-BREAK SPACE}\N{RIGHT SINGLE QUOTATION MARK}"
+# Compiling a named escape loads `unicodedata`, which takes 0.7 MB of the smallest tier.
+_MINUS_SIGN = "\u2212"
+_GROUP_SEPARATORS = " '\u202f\u2019"  # With a narrow no-break space and a curly apostrophe.
 
 
 def _compile_number(decimal: str, group: str) -> re.Pattern[str]:

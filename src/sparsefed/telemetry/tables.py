@@ -44,7 +44,7 @@ def is_listed(column: str, names: Sequence[str]) -> bool:
 
 def split_lines(text: str) -> list[str]:
     """Split `text` at line feeds. No-break spaces, from pasted cells, become spaces."""
-    return text.replace("\N{NO-BREAK SPACE}", " ").removesuffix("\n").split("\n") if text else []
+    return text.replace("\xa0", " ").removesuffix("\n").split("\n") if text else []
 
 
 def describe_binary_line(first_line_number: int, lines: list[str]) -> str | None:

@@ -38,7 +38,7 @@ _TIME = re.compile(
     re.IGNORECASE | re.VERBOSE,
 )
 _RANGE = re.compile(
-    r"(?P<start>\d:\d\d(?: ?[ap]m|z)?) ?(?:[-/\N{EN DASH}]|to) ?(?P<end>.{0,30}\d:\d\d.*)", re.I
+    r"(?P<start>\d:\d\d(?: ?[ap]m|z)?) ?(?:[-/\u2013]|to) ?(?P<end>.{0,30}\d:\d\d.*)", re.I
 )
 _NEGATIVE_OFFSET = re.compile(r"(?:0?\d|1[012]):[03]0(?![:\d]| ?[ap]m).*", re.IGNORECASE)
 _WEEKDAY = re.compile(r"^(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*\.?,?\s+")
