@@ -1,4 +1,4 @@
-"""Some NumPy functions import `numpy.ma`, which takes the smallest tier's spare memory."""
+"""Imports such as `numpy.ma`, which some NumPy functions make, take the smallest tier's memory."""
 
 import subprocess
 import sys
@@ -85,3 +85,18 @@ assert "numpy.ma" not in sys.modules
 
 def test_state_column_does_not_import_masked_arrays(tmp_path):
     subprocess.run([sys.executable, "-c", STATE_SCRIPT, tmp_path / "telemetry.csv"], check=True)
+
+
+COMMAND_SCRIPT = """
+import sys
+from sparsefed.cli.main import main
+
+assert main(["device", sys.argv[1], "--interface=lo", "--capacity=1", "--on-change=true"]) == 1
+assert not {"shutil", "unicodedata"} & sys.modules.keys()
+"""
+
+
+def test_device_command_imports_neither_compressors_nor_character_names(tmp_path):
+    result = subprocess.run([sys.executable, "-c", COMMAND_SCRIPT, tmp_path], capture_output=True)
+    assert result.returncode == 0, result.stderr
+    assert b"credential.json" in result.stderr

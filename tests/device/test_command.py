@@ -273,11 +273,10 @@ def test_real_size_agent_stays_within_half_of_the_smallest_tier():
     assert result["peak_rss_bytes"] <= 64 << 20
 
 
-def test_replaced_file_of_ten_columns_needs_under_66_megabytes():
+def test_replaced_file_of_ten_columns_stays_within_half_of_the_smallest_tier():
     options = "--column-count=10", "--day-count=60", "--replace-file"
     output = run_command(sys.executable, "-m", "experiments.device.peak_memory", *options)
-    # The peak lies on either side of the tier's 64 MB, which is a known issue.
-    assert float(output.partition("VmHWM:")[2].split()[0]) < 66
+    assert float(output.partition("VmHWM:")[2].split()[0]) < 64
 
 
 @pytest.mark.parametrize("tier", [256, 512])

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from sparsefed.access_point.fault_log import FaultLog
 from sparsefed.access_point.forecast_stream import ForecastStream
-from sparsefed.access_point.heap import compute_row_limit, trim_heap
+from sparsefed.access_point.heap import compute_row_limit
 from sparsefed.access_point.output import TextOutput
 from sparsefed.access_point.row_feed import RowFeed, open_row_source
 from sparsefed.access_point.surge_counter import SurgeCounter, get_last_finished_day
@@ -129,7 +129,6 @@ class ForecastHost(Host):
             with self._record_errors(DeviceFault.OUTPUT, "count the surges"):
                 predict = self.stream.predict_scores
                 self._surge_counts = self._surge_counter.create_counts(telemetry, predict)
-            trim_heap()
         return self._surge_counts
 
     def record_surge_threshold(self, threshold: float | None) -> None:

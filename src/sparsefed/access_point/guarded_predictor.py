@@ -17,7 +17,6 @@ from typing import Protocol
 
 import numpy as np
 
-from sparsefed.access_point.heap import trim_heap
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.blocks import Block, BlockFits, History, generate_blocks
 from sparsefed.forecasting.candidates import GuardInputs, SampleForecasts, list_batches
@@ -280,7 +279,6 @@ class GuardedPredictor:
 
     def _get_model_slice(self) -> ModelSlice | None:
         model = self._model
-        trim_heap()
         try:
             if model.is_usable:
                 return model.training_slice or (model.get_weights(), model.shell_count)

@@ -1,8 +1,8 @@
 """What keeps an agent's process within the memory of its tier."""
 
-import ctypes
 import gc
 
+from sparsefed.device.allocation import C_LIBRARY, trim_heap
 from sparsefed.forecasting.features import HISTORY_ROW_COUNT
 from sparsefed.protocol.tiers import TIERS
 
@@ -10,7 +10,6 @@ _M_MMAP_THRESHOLD = -3  # From glibc's malloc.h.
 _MMAP_THRESHOLD_BYTES = 96 << 10  # Below all columns of a fit's rows, and above one in float64.
 _SMALLEST_TIER_CELL_COUNT = 40_320
 _TARGET_COST_COLUMN_COUNT = 3  # The target's own inputs take as much memory as this many columns.
-_C_LIBRARY = ctypes.CDLL(None)
 
 
 def limit_heap_growth(tier: int) -> None:
@@ -18,7 +17,7 @@ def limit_heap_growth(tier: int) -> None:
 
     glibc otherwise raises its threshold for `mmap`, and keeps a forecast's arrays in its heap.
     """
-    if tier == TIERS[0] and (set_option := getattr(_C_LIBRARY, "mallopt", None)):
+    if tier == TIERS[0] and (set_option := getattr(C_LIBRARY, "mallopt", None)):
         set_option(_M_MMAP_THRESHOLD, _MMAP_THRESHOLD_BYTES)
 
 
@@ -33,9 +32,3 @@ def collect_garbage() -> None:
     """Free reference cycles now. Their large arrays do not make Python's collector run sooner."""
     gc.collect()
     trim_heap()
-
-
-def trim_heap() -> None:
-    """Return the free pages of glibc's heap, which would otherwise add to the next peak."""
-    if trim := getattr(_C_LIBRARY, "malloc_trim", None):
-        trim(0)

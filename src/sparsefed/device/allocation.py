@@ -1,5 +1,6 @@
 """Arrays of a slice's size, whose memory returns to the kernel when they are freed."""
 
+import ctypes
 import mmap
 
 import numpy as np
@@ -8,6 +9,7 @@ from numpy.typing import NDArray
 # glibc serves up to 32 MiB from its heap. Small objects then split a freed array's range, and the
 # next array extends the heap, which added 3 MB to the smallest tier's peak.
 _MAPPED_BYTES = range(4 << 20, 32 << 20)
+C_LIBRARY = ctypes.CDLL(None)
 
 
 def allocate_weights(size: int) -> NDArray[np.float32]:
@@ -15,5 +17,12 @@ def allocate_weights(size: int) -> NDArray[np.float32]:
     byte_count = size * np.dtype(np.float32).itemsize
     if byte_count not in _MAPPED_BYTES:
         return np.zeros(size, np.float32)
+    trim_heap()
     flags = mmap.MAP_PRIVATE | mmap.MAP_POPULATE
     return np.frombuffer(mmap.mmap(-1, byte_count, flags), np.float32)
+
+
+def trim_heap() -> None:
+    """Return the free pages of glibc's heap, which would otherwise add to the next peak."""
+    if trim := getattr(C_LIBRARY, "malloc_trim", None):
+        trim(0)

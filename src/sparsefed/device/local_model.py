@@ -14,7 +14,12 @@ from sparsefed.device.state.shell import Lattice, Shell
 from sparsefed.device.state.storage import StateStorage
 from sparsefed.model.digest import compute_model_digest
 from sparsefed.model.manifest import Manifest
-from sparsefed.model.weights import FlatWeights, compute_weights, generate_weight_chunks
+from sparsefed.model.weights import (
+    FlatWeights,
+    LatticeIndices,
+    compute_weights,
+    generate_weight_chunks,
+)
 from sparsefed.protocol.messages import Identity, Part, ShellProgress
 
 
@@ -170,17 +175,17 @@ class LocalModel:
 
     def get_lattice(self) -> Lattice:
         """Return the active slice's lattice, which the next download can change."""
-        return self._get_lattice_prefix(self._manifest.shell_bounds[self.shell_count])
-
-    def _get_lattice_prefix(self, size: int) -> Lattice:
         if (lattice := self._lattice) is None:
-            lattice = self._shells[0].lattice
-            self._shells[0].release_lattice()
-        return lattice[:size]
+            return self._shells[0].release_lattice()
+        return lattice[: self._manifest.shell_bounds[self.shell_count]]
+
+    def _open_lattice(self, size: int) -> LatticeIndices:
+        """Return the first `size` indices, for one pass in order."""
+        return self._shells[0].stream_lattice() if self._lattice is None else self._lattice[:size]
 
     def get_weights(self) -> NDArray[np.float32]:
         """Return a new array with the active slice's flat weights. Only the lattice is resident."""
-        lattice = self.get_lattice()
+        lattice = self._open_lattice(self._manifest.shell_bounds[self.shell_count])
         weights = allocate_weights(len(lattice))
         return compute_weights(self._manifest, lattice, self._initial_weights, out=weights)
 
@@ -191,13 +196,13 @@ class LocalModel:
         The version is computed twice, because the smallest tier has no room for a second copy.
         """
         manifest, size, initial_weights = self._manifest, len(weights), self._initial_weights
-        compute_weights(manifest, self._get_lattice_prefix(size), initial_weights, out=weights)
+        compute_weights(manifest, self._open_lattice(size), initial_weights, out=weights)
         self.training_slice = weights, shell_count
         try:
             yield
         finally:
             self.training_slice = None
-        lattice = self._get_lattice_prefix(size)
+        lattice = self._open_lattice(size)
         for part, chunk in generate_weight_chunks(manifest, lattice, initial_weights):
             weights[part] -= chunk
 

@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from sparsefed.device.host import Host
 from sparsefed.device.local_model import LocalModel
-from sparsefed.device.trainer import Trainer
+from sparsefed.device.trainer import Trainer, prepare_error_ratio
 from sparsefed.protocol.faults import DeviceFault
 from sparsefed.protocol.messages import Action, CheckIn, Reply, round_error_percent
 from sparsefed.protocol.surges import SurgeCounts, decode_threshold
@@ -75,6 +75,7 @@ class Reporter:
             return self._unsent_percents
         self._next_error_uptime = now + _ERROR_RATIO_SECONDS
         self._measured_version_count = self._held_version_count
+        prepare_error_ratio(self._trainer)
         percent = self._measure_percent(self._trainer.measure_error_ratio)
         measure_ratio = getattr(self._trainer, "measure_regression_ratio", None)
         regression_percent = self._measure_percent(measure_ratio) if measure_ratio else None

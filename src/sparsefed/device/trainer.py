@@ -14,6 +14,9 @@ class Trainer(Protocol):
     best model that the device can fit alone as the baseline. The coordinator alerts when most
     devices report a ratio above 1. And it may have `set_input_noise`, which gets the plan's
     `input_noise` before each `train`.
+
+    Work that needs much memory and no weights can go into `prepare_training(step_count, seed)` and
+    `prepare_error_ratio()`. If they exist, they are called before the weights are allocated.
     """
 
     def train(
@@ -38,3 +41,13 @@ class Trainer(Protocol):
 def set_input_noise(trainer: Trainer, input_noise: float) -> None:
     if set_noise := getattr(trainer, "set_input_noise", None):
         set_noise(input_noise)
+
+
+def prepare_training(trainer: Trainer, step_count: int, seed: int) -> None:
+    if prepare := getattr(trainer, "prepare_training", None):
+        prepare(step_count, seed)
+
+
+def prepare_error_ratio(trainer: Trainer) -> None:
+    if prepare := getattr(trainer, "prepare_error_ratio", None):
+        prepare()

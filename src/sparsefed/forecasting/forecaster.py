@@ -2,7 +2,8 @@
 
 import weakref
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
 
 import numpy as np
 
@@ -11,10 +12,10 @@ from sparsefed.forecasting.candidates import CandidateInputs
 from sparsefed.forecasting.features import HISTORY_ROW_COUNT, Floats
 from sparsefed.forecasting.fitted_history import FittedHistory
 from sparsefed.forecasting.network import Network
-from sparsefed.forecasting.quantiles.training import compute_correction_gradients
+from sparsefed.forecasting.quantiles.training import CorrectionBatch, draw_correction_batch
 from sparsefed.forecasting.series import MINIMUM_TRAINING_ROW_COUNT, list_fitted_rows
-from sparsefed.forecasting.surge.shared_network import SurgeNetwork
-from sparsefed.forecasting.training import draw_steps, train_slice
+from sparsefed.forecasting.surge.shared_network import SurgeBatch, SurgeNetwork, draw_surge_batches
+from sparsefed.forecasting.training import TrainingStep, draw_steps, train_slice
 from sparsefed.model.layout import unflatten_slice
 from sparsefed.model.manifest import Manifest
 from sparsefed.telemetry.measurements import Telemetry
@@ -23,6 +24,17 @@ ModelSlice = tuple[Floats, int]
 """The flat weights of a slice, and its shell count."""
 
 ERROR_RATIO_ROW_COUNT = 128
+
+
+class _Batches(NamedTuple):
+    steps: Iterator[TrainingStep]
+    surge: list[SurgeBatch]
+    correction: CorrectionBatch | None
+
+
+class _RatioSamples(NamedTuple):
+    inputs: CandidateInputs
+    targets: Floats
 
 
 class Forecaster:
@@ -45,6 +57,8 @@ class Forecaster:
         self.history = FittedHistory(self._config, get_telemetry)
         self.get_whole_target = get_whole_target or self.history.get_target
         self._input_noise = 1.0
+        self._batches: _Batches | None = None
+        self._ratio_samples: _RatioSamples | None = None
         self._last_norms: tuple[weakref.ref[Telemetry], int, Floats] | None = None
 
     def has_training_data(self) -> bool:
@@ -56,6 +70,27 @@ class Forecaster:
     def set_input_noise(self, input_noise: float) -> None:
         self._input_noise = input_noise
 
+    def prepare_training(self, step_count: int, seed: int) -> None:
+        """Draw the samples of the next `train`. The smallest tier has no room for a fit then."""
+        self._batches = None
+        if (data := self.history.create_training_set()) is None:
+            return
+        correction = draw_correction_batch(data, self._input_noise, seed)
+        steps, series = draw_steps(data, step_count, self._input_noise, seed), data.series
+        del data
+        surge = []
+        if self._config.design.has_surge_network:
+            surge = draw_surge_batches(self.history.create_training_examples(series), seed)
+        self._batches = _Batches(steps, surge, correction)
+
+    def prepare_error_ratio(self) -> None:
+        """The same for the next `measure_error_ratio`."""
+        self._ratio_samples = None
+        if data := self.history.create_training_set():
+            samples = np.flatnonzero(data.is_held_out)[-ERROR_RATIO_ROW_COUNT:]
+            inputs = CandidateInputs.from_series(data.series, data.rows[samples])
+            self._ratio_samples = _RatioSamples(inputs, data.targets[samples])
+
     def train(
         self,
         weights: Floats,
@@ -66,19 +101,17 @@ class Forecaster:
         should_continue: Callable[[], bool],
     ) -> bool:
         """Train the flat slice `weights` in place. Return False if there is no usable data."""
-        data = self.history.create_training_set()
-        if data is None:
+        if self._batches is None:
+            self.prepare_training(step_count, seed)
+        if self._batches is None:
             return False
+        (steps, surge_batches, correction), self._batches = self._batches, None
         network = self._create_network(weights, shell_count)
         rate = learning_rate * self._config.design.rate_factor
-        correction_gradients = compute_correction_gradients(network, data, self._input_noise, seed)
-        steps, series = draw_steps(data, step_count, self._input_noise, seed), data.series
-        del data
-        surge_step = None
-        if surge := self.create_surge_network((weights, shell_count)):
-            gradients = surge.compute_gradients(self.history.create_training_examples(series), seed)
-            surge_step = surge, gradients
-        del series  # A forecast between two steps needs its memory.
+        correction_gradients = correction.compute_gradients(network) if correction else []
+        surge = self.create_surge_network((weights, shell_count))
+        surge_step = (surge, surge.compute_batch_gradients(surge_batches)) if surge else None
+        del surge_batches, correction  # A forecast between two steps needs their memory.
         train_slice(network, steps, surge_step, rate, should_continue, correction_gradients)
         return True
 
@@ -110,14 +143,14 @@ class Forecaster:
             zlib.crc32(model[0].data),
             self._last_norms,
         )
-        if last and last[0]() is telemetry and last[1] == checksum:
-            return last[2]
-        data = self.history.create_training_set()
-        if data is None:
+        if self._ratio_samples is None:
+            if last and last[0]() is telemetry and last[1] == checksum:
+                return last[2]
+            self.prepare_error_ratio()
+        if self._ratio_samples is None:
             return None
-        samples = np.flatnonzero(data.is_held_out)[-ERROR_RATIO_ROW_COUNT:]
-        inputs = CandidateInputs.from_series(data.series, data.rows[samples])
-        errors = inputs.compute_candidates(self.create_network(model)) - data.targets[samples]
+        (inputs, targets), self._ratio_samples = self._ratio_samples, None
+        errors = inputs.compute_candidates(self.create_network(model)) - targets
         norms: Floats = np.linalg.norm(errors, axis=1)
         self._last_norms = weakref.ref(telemetry), checksum, norms
         return norms

@@ -25,9 +25,17 @@ class FlatWeights(Protocol):
     def __getitem__(self, part: slice, /) -> NDArray[np.float32]: ...
 
 
+class LatticeIndices(Protocol):
+    """An array, or a stream whose parts can only be read in order."""
+
+    def __len__(self) -> int: ...
+
+    def __getitem__(self, part: slice, /) -> NDArray[np.signedinteger[Any]]: ...
+
+
 def compute_weights(
     manifest: Manifest,
-    lattice: NDArray[np.signedinteger[Any]],
+    lattice: LatticeIndices,
     initial_weights: FlatWeights | None = None,
     out: NDArray[np.float32] | None = None,
 ) -> NDArray[np.float32]:
@@ -44,7 +52,7 @@ def compute_weights(
 
 def generate_weight_chunks(
     manifest: Manifest,
-    lattice: NDArray[np.signedinteger[Any]],
+    lattice: LatticeIndices,
     initial_weights: FlatWeights | None = None,
 ) -> Iterator[tuple[slice, NDArray[np.float32]]]:
     """Yield the result of `compute_weights` in small consecutive parts."""

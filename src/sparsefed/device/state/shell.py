@@ -4,11 +4,13 @@ The file `shell-N` is a snapshot of the lattice followed by a log of differences
 writes about as many bytes as it downloads.
 """
 
+import io
 import mmap
 import zlib
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,7 +20,7 @@ from sparsefed.device.observer import Observer
 from sparsefed.device.state.download import Download
 from sparsefed.device.state.state_files import append_frame, read_state, write_state
 from sparsefed.device.state.storage import StateStorage
-from sparsefed.model.weights import compute_shell_checksum
+from sparsefed.model.weights import LatticeIndices, compute_shell_checksum
 from sparsefed.protocol.binary import DecodeError, decode_record, encode_record
 from sparsefed.protocol.messages import Part, ShellProgress
 
@@ -42,6 +44,22 @@ class _LogEntry:
     difference: bytes
 
 
+class _LatticeStream:
+    def __init__(self, data: bytes, dtype: np.dtype[Any], byte_count: int) -> None:
+        self._file, self._inflater = io.BytesIO(data), zlib.decompressobj()
+        self._dtype, self._byte_count = dtype, byte_count
+
+    def __len__(self) -> int:
+        return self._byte_count // self._dtype.itemsize
+
+    def __getitem__(self, part: slice) -> Lattice:
+        data, size = b"", (part.stop - part.start) * self._dtype.itemsize
+        while len(data) < size and not self._inflater.eof:
+            deflated = self._inflater.unconsumed_tail or self._file.read(io.DEFAULT_BUFFER_SIZE)
+            data += self._inflater.decompress(deflated, size - len(data))
+        return np.frombuffer(data, self._dtype)
+
+
 class Shell:
     """`lattice` is changed in place. Until `release_lattice`, it is a view into the slice's."""
 
@@ -62,7 +80,7 @@ class Shell:
         self._log_sizes: list[int] | None = None
         self.is_loaded = False
         self._dtype, self._byte_count = lattice.dtype, lattice.nbytes
-        self._deflated_lattice = b""
+        self._deflated_lattice, self._deflated_checksum = b"", 0
 
     @cached_property
     def lattice(self) -> Lattice:
@@ -78,11 +96,19 @@ class Shell:
             self.load()
         return self.lattice
 
+    def stream_lattice(self) -> LatticeIndices:
+        """Like `release_lattice`, for one pass in order, which needs no memory for the array."""
+        if "lattice" in vars(self) or zlib.crc32(self._deflated_lattice) != self._deflated_checksum:
+            return self.release_lattice()
+        return _LatticeStream(self._deflated_lattice, self._dtype, self._byte_count)
+
     def release_lattice(self) -> Lattice:
         """Return `lattice`, and keep only a deflated copy. The next use gets a new array."""
         lattice = self.lattice
         if self.is_loaded:
-            self._deflated_lattice = self._deflated_lattice or _deflate_lattice(lattice)
+            if not self._deflated_lattice:
+                self._deflated_lattice = _deflate_lattice(lattice)
+                self._deflated_checksum = zlib.crc32(self._deflated_lattice)
             del self.lattice
         return lattice
 

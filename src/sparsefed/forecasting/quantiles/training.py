@@ -46,12 +46,35 @@ class RowSampler:
         return indices, np.array([weights * self.relative_spreads[indices], weights], np.float32)
 
 
+@dataclass(frozen=True)
+class CorrectionBatch:
+    trained: Samples
+    held_out: Samples
+    held_out_branch: BranchInputs
+    held_out_candidates: CandidateInputs
+
+    def compute_gradients(self, network: Network) -> list[Floats]:
+        assert network.correction is not None
+        candidates = self.held_out_candidates.compute_candidates(network)
+        others = candidates[1] + _GUARD_MODEL_SHARE * (candidates[-1] - candidates[1])
+        loads = self.held_out_candidates.scaling.restore_target(others)
+        changes = self.held_out_branch.convert_to_changes(loads)
+        return network.correction.compute_gradients(self.trained, self.held_out, changes)
+
+
 def compute_correction_gradients(
     network: Network, data: TrainingSet, input_noise: float, seed: int
 ) -> list[Floats]:
     """Return the gradients for `network.correction`, or none if there is no correction."""
-    if network.correction is None:
-        return []
+    batch = draw_correction_batch(data, input_noise, seed)
+    return batch.compute_gradients(network) if batch else []
+
+
+def draw_correction_batch(
+    data: TrainingSet, input_noise: float, seed: int
+) -> CorrectionBatch | None:
+    if not data.design.has_quantile_branch:
+        return None
     generator, series = np.random.default_rng([seed, 1]), data.series
     telemetry, horizon_steps = series.telemetry, series.horizon_steps
     target, scales = telemetry.values[:, 0], get_target_scales(series)
@@ -72,10 +95,9 @@ def compute_correction_gradients(
     noise = generator.standard_normal((len(inputs), SAMPLE_COUNT), np.float32)
     inputs[:, trained] += CORRECTION_INPUT_NOISE * input_noise * noise
     arrays = inputs, branch.pretrained_outputs, labels, weights
-    candidates = CandidateInputs.from_series(series, rows[held_out]).compute_candidates(network)
-    others = candidates[1] + _GUARD_MODEL_SHARE * (candidates[-1] - candidates[1])
-    return network.correction.compute_gradients(
+    return CorrectionBatch(
         Samples(*(array[:, trained] for array in arrays)),
         Samples(*(array[:, held_out] for array in arrays)),
-        branch.select_rows(held_out).convert_to_changes(series.scaling.restore_target(others)),
+        branch.select_rows(held_out),
+        CandidateInputs.from_series(series, rows[held_out]),
     )

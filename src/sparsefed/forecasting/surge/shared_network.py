@@ -6,6 +6,7 @@ It shares no weight with the forecast, and is the same in every slice.
 import math
 from collections.abc import Mapping
 from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 import numpy as np
 
@@ -53,6 +54,23 @@ def apply_sigmoid(logits: Floats) -> Floats:
     return probabilities
 
 
+class SurgeBatch(NamedTuple):
+    inputs: Floats
+    label: int
+    sample_weight: float
+
+
+def draw_surge_batches(examples: Examples, seed: int) -> list[SurgeBatch]:
+    """Onsets are rare, so each class is sampled by itself."""
+    generator, rows, batches = np.random.default_rng(seed), examples.recent_rows, []
+    for label, sample_count in enumerate(_SAMPLE_COUNTS):
+        if len(class_rows := rows[examples.is_onset[rows] == label]):
+            inputs = examples.gather_inputs(generator.choice(class_rows, sample_count))
+            inputs += SURGE_INPUT_NOISE * generator.standard_normal(inputs.shape, np.float32)
+            batches.append(SurgeBatch(inputs, label, len(class_rows) / len(rows) / sample_count))
+    return batches
+
+
 @dataclass(frozen=True)
 class SurgeNetwork:
     """A view of a slice's surge tensors, which `apply_gradient` changes in place."""
@@ -76,17 +94,13 @@ class SurgeNetwork:
 
     def compute_gradients(self, examples: Examples, seed: int) -> Floats:
         """Return the gradient of the log loss for each weight of `kernel`."""
-        generator, rows = np.random.default_rng(seed), examples.recent_rows
+        return self.compute_batch_gradients(draw_surge_batches(examples, seed))
+
+    def compute_batch_gradients(self, batches: list[SurgeBatch]) -> Floats:
         gradient = np.zeros_like(self.kernel)
-        # Onsets are rare, so each class is sampled by itself.
-        for label, sample_count in enumerate(_SAMPLE_COUNTS):
-            class_rows = rows[examples.is_onset[rows] == label]
-            if len(class_rows) == 0:
-                continue
-            inputs = examples.gather_inputs(generator.choice(class_rows, sample_count))
-            inputs += SURGE_INPUT_NOISE * generator.standard_normal(inputs.shape, np.float32)
+        for inputs, label, weight in batches:
             errors = apply_sigmoid(self.compute_outputs(inputs) + PRIOR_LOGIT) - label
-            errors *= len(class_rows) / len(rows) / sample_count
+            errors *= weight
             gradient += (
                 np.outer(self._create_head(), errors) * (self.kernel @ inputs > 0)
             ) @ inputs.T
