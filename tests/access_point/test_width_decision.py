@@ -11,6 +11,7 @@ from sparsefed.access_point.width.decision import (
     WidthPolicy,
     compute_probability_threshold,
 )
+from sparsefed.access_point.width.recurrence import is_overload_due
 
 INTERVAL = 300
 WIDE, NARROW = Width.WIDE, Width.NARROW
@@ -96,3 +97,30 @@ def test_backlog_has_the_widths_of_live_rows(rows):
         return widths
 
     assert list_widths(0) == list_widths(INTERVAL)
+
+
+def list_warned_rows(starts):
+    loads = np.full(1_000, 10, np.float32)
+    for start in np.floor(starts).astype(int):
+        loads[start : start + 3] = 100
+    return {row for row in range(500, 1_000) if is_overload_due(loads[:row], 80)}
+
+
+@pytest.mark.parametrize("period", [13, 24, 37.6, 100])
+def test_recurring_overload_is_due_only_shortly_before_each_onset(period):
+    starts = np.arange(3, 1_100, period).astype(int)
+    warned_rows = list_warned_rows(starts)
+    assert {start - 1 for start in starts if 500 < start < 1_000} <= warned_rows
+    assert all(np.abs(starts - row).min() <= 3 for row in warned_rows)
+
+
+def test_recurring_overload_is_found_between_others_and_forgotten_once_it_stops():
+    warned_rows = list_warned_rows([*range(0, 700, 50), *range(17, 1_000, 130)])
+    assert {549, 599, 649} <= warned_rows
+    assert not {749, 849, 949} & warned_rows
+
+
+@pytest.mark.parametrize("mean_gap", [4, 12, 40])
+def test_random_overloads_are_not_due(mean_gap):
+    starts = np.random.default_rng(mean_gap).exponential(mean_gap, 300).cumsum()
+    assert len(list_warned_rows(starts)) < 5

@@ -221,10 +221,13 @@ def test_deflated_lattice_follows_each_version_and_is_repaired_from_flash():
             np.testing.assert_array_equal(agent.model.get_lattice(), expected)
     reference = weakref.ref(agent.model.get_lattice().base)
     assert reference() is None
-    (shell,) = agent.model._shells
+    (shell,), expected_weights = agent.model._shells, compute_weights(manifest, expected)
+    np.testing.assert_array_equal(agent.model.get_weights(), expected_weights)
     for index in range(len(shell._deflated_lattice)):
         shell._deflated_lattice = bytearray(shell._deflated_lattice)
         shell._deflated_lattice[index] ^= 4
+        if index % 2:
+            np.testing.assert_array_equal(agent.model.get_weights(), expected_weights)
         np.testing.assert_array_equal(agent.model.get_lattice(), expected)
     shell.discard_version()
     for _ in range(2):

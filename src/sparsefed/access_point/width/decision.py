@@ -1,10 +1,11 @@
 """The width of the link, as a state machine without clocks or I/O.
 
 Theory of operation. There are two reasons to be wide: a present load near the capacity, and a
-forecast of congestion (`is_congestion_expected`). Each reason extends `_wide_until`: a load by the
-hold time, and a forecast also to the end of the row that it is for. The link is narrow once that
-time has passed and the newest load is low. Without a load for the timeout, the width is the
-default, whatever was held. `widening` can disable the second reason, or fix the default width.
+forecast of congestion (`is_congestion_expected` or `recurrence.py`). Each reason extends
+`_wide_until`: a load by the hold time, and a forecast also to the end of the row that it is for.
+The link is narrow once that time has passed and the newest load is low. Without a load for the
+timeout, the width is the default, whatever was held.
+`widening` can disable the second reason, or fix the default width.
 
 Times are uptimes. A backlog of rows arrives at once, so the machine's clock also advances by at
 least one interval for each row. A row then has the width that it would have had live.
