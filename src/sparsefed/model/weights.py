@@ -10,8 +10,8 @@ from numpy.typing import NDArray
 
 from sparsefed.model.manifest import Manifest
 
-# Temporaries of this many elements stay in the L2 cache.
-_CHUNK_SIZE = 1 << 16
+# Temporaries of this many elements stay in the L2 cache, and add little to an agent's peak.
+_CHUNK_SIZE = 1 << 14
 _SAMPLES_PER_DRAW = 4
 # The standard deviation of a uniform int16.
 _SAMPLE_DEVIATION = 2**15 / math.sqrt(3)
@@ -25,9 +25,17 @@ class FlatWeights(Protocol):
     def __getitem__(self, part: slice, /) -> NDArray[np.float32]: ...
 
 
+class LatticeIndices(Protocol):
+    """An array, or a stream whose parts can only be read in order."""
+
+    def __len__(self) -> int: ...
+
+    def __getitem__(self, part: slice, /) -> NDArray[np.signedinteger[Any]]: ...
+
+
 def compute_weights(
     manifest: Manifest,
-    lattice: NDArray[np.signedinteger[Any]],
+    lattice: LatticeIndices,
     initial_weights: FlatWeights | None = None,
     out: NDArray[np.float32] | None = None,
 ) -> NDArray[np.float32]:
@@ -44,7 +52,7 @@ def compute_weights(
 
 def generate_weight_chunks(
     manifest: Manifest,
-    lattice: NDArray[np.signedinteger[Any]],
+    lattice: LatticeIndices,
     initial_weights: FlatWeights | None = None,
 ) -> Iterator[tuple[slice, NDArray[np.float32]]]:
     """Yield the result of `compute_weights` in small consecutive parts."""
