@@ -51,6 +51,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Coordinator design](coordinator-design.md)
 - [Owners for the coordinator's state](state-owners.md)
+- [The record log](record-log.md)
 - [A model of the record log](record-log-model.md)
 - [A quorum and pace that follow participation](participation.md)
 - [Cluster time](cluster-time.md)

@@ -1,8 +1,8 @@
 # A model of the record log
 
-**Problem.** One etcd key per device limits the fleet: with 6,000,000 devices, a voter needs up to 9.3 GiB. The planned replacement keeps one pointer per batch
-in etcd, and each node applies the batches to its own table. A committed batch can then hold an update that has lost its comparison, which today's commit cannot.
-The log is not built yet. `tools/record_log_model/record_log.pml` states its rules first, and `check.sh` runs Spin on it.
+**Problem.** One etcd key per device limits the fleet: with 6,000,000 devices, a voter needs up to 9.3 GiB. Its replacement keeps one pointer per batch
+in etcd, and each node applies the batches to its own table. A committed batch can then hold an update that has lost its comparison, which 0.3.1's commit could not.
+`tools/record_log_model/record_log.pml` stated the rules before [the log](record-log.md) was built, and `check.sh` runs Spin on it.
 
 **Result.** Two nodes, each a gateway and a leader at once, with a log of three batches, lost tables, checkpoints and trimming. Both searches were exhaustive:
 
@@ -11,7 +11,7 @@ The log is not built yet. `tools/record_log_model/record_log.pml` states its rul
 | Two devices, one update each, a quorum of 2 | 19,676,366 | 0 |
 | One device, two updates, a quorum of 1 | 66,657,941 | 0 |
 
-Removing any one of these rules gives a violation. Each needs a test in the implementation.
+Removing any one of these rules gives a violation. `tests/coordinator/test_record_log.py` forces these races.
 
 | Rule | Without it (by reasoning; the trails were not read) |
 |---|---|
