@@ -4,12 +4,14 @@ See journal/record-log-operations.md. TMPDIR needs about 4 kB for each device.
 """
 
 import argparse
+import json
 import os
 import subprocess
 import sys
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager
+from datetime import datetime
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -22,33 +24,51 @@ from sparsefed.operations.backup.messages import BackupPart, RecordBatch
 
 SPARSEFED = (sys.executable, "-m", "sparsefed")
 TIMEOUT_SECONDS = 900
+STEPS = {
+    "node_started": "import",
+    "etcd_rejoin": "learner",
+    "silent_learner": "restart",
+    "etcd_cold_start": "cold",
+    "blobs_checked": "blobs",
+    "table_loaded": "table",
+    "gateway_started": "gateway",
+    "voting": "vote",
+}
 
 
 @contextmanager
-def print_duration(description: str) -> Iterator[None]:
+def print_duration(description: str, end: str = "\n") -> Iterator[None]:
     start_time = time.monotonic()
     yield
-    print(f"{time.monotonic() - start_time:6.1f} s: {description}", flush=True)
+    print(f"{time.monotonic() - start_time:6.1f} s: {description}", end=end, flush=True)
 
 
-def time_command(cluster: LocalCluster, *arguments: object) -> None:
+def time_command(cluster: LocalCluster, *arguments: str | Path) -> None:
     command = [*SPARSEFED, *map(str, arguments), f"--config={cluster.config.directory}"]
     with print_duration(str(arguments[0])):
-        process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+        process = subprocess.Popen(command, stdout=subprocess.DEVNULL)
         _, status, usage = os.wait4(process.pid, 0)
         assert status == 0
-        print(f"{usage.ru_maxrss >> 10} MiB: {process.stdout.readline()}", end="")
+        print(
+            f"{usage.ru_maxrss >> 10} MiB, {arguments[-1].stat().st_size >> 20} MiB file,", end=""
+        )
 
 
 def time_restart(cluster: LocalCluster, names: list[str], wipes_disk: bool = False) -> None:
-    for node in map(cluster.nodes.__getitem__, names):
+    """Print the time until all nodes are ready, and that of the first node's `STEPS`."""
+    nodes = [cluster.nodes[name] for name in names]
+    for node in nodes:
         node.wipe_disk() if wipes_disk else node.kill()
-    with print_duration(f"all ready after the {'wipe' if wipes_disk else 'kill'} of {names}"):
-        with print_duration("a restarted node serves") if len(names) > 1 else nullcontext():
-            cluster.start()
-            while len(names) > 1 and all(map(cluster.get_unready_reason, names)):
-                time.sleep(0.05)
+    log_size, start_time = nodes[0].log_path.stat().st_size, time.time()
+    with print_duration(f"{'wipe' if wipes_disk else 'kill'} {' '.join(names)}", end=":"):
+        cluster.start()
         cluster.wait_until_ready(TIMEOUT_SECONDS)
+    for line in nodes[0].log_path.read_bytes()[log_size:].splitlines():
+        for value, step in STEPS.items():
+            if f'"{value}"'.encode() in line:
+                timestamp = datetime.fromisoformat(json.loads(line)["timestamp"]).timestamp()
+                print(f" {step} {timestamp - start_time:.1f}", end="")
+    print(flush=True)
 
 
 def activate_records(path: Path) -> Iterator[BackupPart]:
