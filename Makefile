@@ -4,6 +4,9 @@ PIP_INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check 
 	--constraint requirements.lock
 EMULATED_PYTHONS := .venv/emulated/arm64/python .venv/emulated/armhf/python
 
+# The tests start thousands of interpreters, and each would compile the source again.
+unexport PYTHONDONTWRITEBYTECODE
+
 .PHONY: install install-development demo lint test test-quick test-lowest-versions test-virtual-radios lock
 
 install: .venv/coordinator.stamp $(BIN)/etcd

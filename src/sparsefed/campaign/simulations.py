@@ -53,7 +53,8 @@ def create_schedule(seed: int) -> dict[str, Any]:
         "model": {"parameter_count": 65_000},
         # The run starts at 18:00 UTC, so that it crosses the boundary of a budget day.
         "telemetry": {"history_days": 2.75},
-        "evaluation": {"row_count": 16},
+        # The campaign checks no forecast, so only the final evaluation runs.
+        "evaluation": {"row_count": 16, "interval_hours": 240},
         "cluster": {
             "node_count": node_count,
             "faults": [_draw_fault(generator, day, node_count) for day in days],
