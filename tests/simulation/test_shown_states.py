@@ -157,7 +157,7 @@ def test_no_shown_state_is_false(tmp_path, monkeypatch, reboots_per_day):
             if any(event.kind == "outage" for event in profile.events)
         }
         shard = Shard(assignment)
-        with ClockClient(cluster.config, 0, 1, TIMEOUT_SECONDS) as clock:
+        with ClockClient(cluster.config, setup.scenario, 0, 1, TIMEOUT_SECONDS) as clock:
             window = clock.join_run()
             while window.start < setup.end_time:
                 shard.run_window(window.start, window.end)

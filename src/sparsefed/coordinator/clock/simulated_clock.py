@@ -30,8 +30,8 @@ class NotLeaderError(Exception):
 class WindowOptions(msgspec.Struct, frozen=True):
     """What the shards ask of the next window. All shards of a fleet ask for the same."""
 
-    stops_mid_round: bool = False
-    """End a window in the middle of each round, where the leader can then seal early."""
+    early_seal_cohort_limit: int = 0
+    """With a smaller cohort, a window ends in mid-round, where the leader can seal early."""
     wall_clock_errors: tuple[Annotated[float, msgspec.Meta(ge=-1e10, le=1e10)], ...] = (0.0,)
     """For each node, the seconds by which its simulated wall clock is ahead."""
 
@@ -145,7 +145,8 @@ class SimulatedClockDriver:
         if window is not None and view.head.deadline is not None:
             end = min(view.head.deadline, view.schedule.get_deadline(window.end))
             middle = end - view.control.plan.round_seconds / 2
-            if options.stops_mid_round and middle > window.end:
+            cohort_size = view.schedule.count_cohort(view.schedule.get_slot(window.end))
+            if cohort_size < options.early_seal_cohort_limit and middle > window.end:
                 end = middle
             clock = create_next_clock(view.clock, window, end, options.wall_clock_errors)
             if await write_clock(self._context, view, clock):

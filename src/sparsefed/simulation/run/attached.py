@@ -48,7 +48,7 @@ def run_attached_shard(
     if shard_index == 0:
         # If each shard enrolled its own devices, a round would select those of only a few shards.
         layout.enroll_shards(config, range(shard_count))
-    clock = ClockClient(config, shard_index, shard_count, _TIMEOUT_SECONDS)
+    clock = ClockClient(config, scenario, shard_index, shard_count, _TIMEOUT_SECONDS)
     with ProgressDisplay(scenario.days, options.is_quiet) as display, clock:
         display.show_stage("Waiting for the other shards")
         window = clock.join_run()

@@ -1,6 +1,7 @@
 """A participant in the cluster's simulated clock."""
 
 import contextlib
+import math
 import threading
 from typing import Self
 
@@ -8,17 +9,36 @@ from sparsefed.cluster.config.cluster_config import ClusterConfig, create_operat
 from sparsefed.coordinator.clock.simulated_clock import WindowOptions
 from sparsefed.coordinator.fleet.records import Window
 from sparsefed.operations.connection import ClusterUnavailableError
+from sparsefed.simulation.scenario.definition import Scenario
 
 _JOINING_WINDOW_INDEX = -1
 _HEARTBEAT_SECONDS = 3.0
+_NEGLIGIBLE_PROBABILITY = 1e-3
+
+
+def compute_early_seal_cohort_limit(scenario: Scenario) -> int:
+    """Return the size from which a cohort is hardly ever wholly online, and so never completes.
+
+    Such a cohort would pay for a second barrier in each round without any effect.
+    """
+    fleet = scenario.fleet
+    if fleet.availability == 1 or scenario.cluster.faults:  # Faults also start in mid-round.
+        return fleet.device_count + 1
+    return math.ceil(math.log(_NEGLIGIBLE_PROBABILITY, fleet.availability))
 
 
 class ClockClient:
     """Finishes windows. As a context manager, it renews its lease while a window takes long."""
 
     def __init__(
-        self, config: ClusterConfig, index: int, count: int, timeout_seconds: float
+        self,
+        config: ClusterConfig,
+        scenario: Scenario,
+        index: int,
+        count: int,
+        timeout_seconds: float,
     ) -> None:
+        self._early_seal_cohort_limit = compute_early_seal_cohort_limit(scenario)
         self._config = config
         self._identity = index, count
         self._client = create_operator_client(config, timeout_seconds)
@@ -46,7 +66,7 @@ class ClockClient:
         return self._wait_for_window_after(window.index, wall_clock_errors)
 
     def _wait_for_window_after(self, index: int, wall_clock_errors: tuple[float, ...]) -> Window:
-        options = WindowOptions(stops_mid_round=True, wall_clock_errors=wall_clock_errors)
+        options = WindowOptions(self._early_seal_cohort_limit, wall_clock_errors)
         self._is_waiting = True
         while (
             window := self._client.finish_window(*self._identity, index, options)

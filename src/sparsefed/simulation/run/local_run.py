@@ -55,7 +55,7 @@ def run_simulation(scenario: Scenario, options: RunOptions) -> dict[str, Any]:
             assignments = layout.enroll_shards(cluster.config, range(shard_count))
             display.show_stage("Preparing the devices' telemetry and baselines")
             shards.assign_shards(assignments)
-            clock = ClockClient(cluster.config, 0, 1, timeout_seconds)
+            clock = ClockClient(cluster.config, scenario, 0, 1, timeout_seconds)
             with clock, FaultInjector(setup, cluster) as faults:
                 _run_local_windows(setup, shards, clock, display, faults)
                 display.show_stage("Collecting the results")

@@ -15,6 +15,8 @@ SHARD_DIRECTORY_PREFIX = "shard-"
 
 # The contacts of a group overlap their waits for a gateway's commit.
 _MAXIMUM_GROUP_SIZE = 64
+# One of many shards has fewer devices in a round, which then wait for their replies together.
+_MINIMUM_GROUP_SIZE = 8
 # A window's contacts are spread over simulated minutes but start at once in real time. Without a
 # limit, many shards would overload gateways that the simulated fleet does not.
 _MAXIMUM_CONTACT_COUNT = 2048
@@ -54,7 +56,7 @@ class ShardLayout:
             raise InputError(
                 f"{len(rows) - len(credentials)} of the scenario's devices are revoked"
             )
-        group_size = max(_MAXIMUM_CONTACT_COUNT // self._shard_count, 1)
+        group_size = max(_MAXIMUM_CONTACT_COUNT // self._shard_count, _MINIMUM_GROUP_SIZE)
         return [
             ShardAssignment(
                 setup=self._setup,
