@@ -1,13 +1,14 @@
 """Decides when operators' requests need another scan of the fleet, and stores its quality."""
 
 import asyncio
+import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
 
 import structlog
 
-from sparsefed.coordinator.devices.totals.scan import FleetScan
+from sparsefed.coordinator.devices.totals.scan import SAMPLE_SIZE, FleetScan
 from sparsefed.coordinator.devices.totals.scanner import COMPILED_DEVICE_COUNT, FleetScanner
 from sparsefed.coordinator.devices.totals.summary import FleetSummary
 from sparsefed.coordinator.state.context import CoordinatorContext
@@ -29,6 +30,8 @@ _MAXIMUM_AGE_SECONDS = 8.0
 _SMALL_DEVICE_COUNT = 1000
 # Prometheus asks every node for ever, so those scans take only about 0.5% of a core.
 _SCRAPE_REUSE_SECONDS_PER_DEVICE = 0.004
+# Storing the reports of a full sample blocks the event loop for about 0.2 s.
+_SAMPLE_STORE_SECONDS = 60.0
 _SCAN_WAIT_SECONDS = 3.0
 _ID_WAIT_SECONDS = 1.0
 _GROWTH_CHECK_SECONDS = 15.0
@@ -42,6 +45,7 @@ class FleetMonitor:
         self._context = context
         self._scanner = scanner
         self._stored_scan: FleetScan | None = None
+        self._store_time = -math.inf
         self._task: asyncio.Task[None] | None = None
         self._id_task: asyncio.Task[None] | None = None
 
@@ -111,9 +115,12 @@ class FleetMonitor:
         try:
             scan = self._find_reusable_scan(reuse_seconds_per_device)
             scan = scan or await self._scanner.scan(await read_view(self._context))
-            if scan is not self._stored_scan:
+            is_recent = time.monotonic() < self._store_time + _SAMPLE_STORE_SECONDS
+            if scan is not self._stored_scan and not (
+                is_recent and scan.device_count > SAMPLE_SIZE
+            ):
                 await self._store_quality(scan)
-                self._stored_scan = scan
+                self._stored_scan, self._store_time = scan, time.monotonic()
         except MetadataUnavailableError as error:
             _logger.warning("fleet_scan_failed", error=str(error))
 

@@ -129,6 +129,7 @@ def encode_summary(record: "DeviceRecord") -> bytes:
         | (is_zero_update and HAS_ZERO_UPDATE)
         | (get_overrun_bytes(ledger) > 0 and HAS_OVERRUN)
         | (surges is not None and HAS_SURGE_REPORT)
+        | (progress.is_download_only and IS_DOWNLOAD_ONLY)
     )
     contact_fields: tuple[float, ...] = (0, 0, 0, 0, 0)
     contact_version = sent_version = reason = transfer_bytes = 0

@@ -62,6 +62,7 @@ FAULTS = CONTRIBUTORS + len(ACTIVITIES)
 FAULT_BIT_COUNT = 16
 INTERVALS = FAULTS + FAULT_BIT_COUNT
 COUNTER_COUNT = INTERVALS + 2**16
+PERCENT_COUNT = NO_PERCENT + 1
 MAXIMUM_SHARE, FIRST_REPORT_TIME = range(2)
 
 _ABSENT_BITS, _READY_BITS = (
@@ -70,6 +71,7 @@ _ABSENT_BITS, _READY_BITS = (
 # With fewer, the first devices that return from an outage would choose the fleet's row interval.
 _REMOVED_MISSED_CONTACT_COUNT = 16
 _TIER_COUNT = len(TIERS)
+_PREFETCH_COUNT = 128
 
 
 class ScanRules(NamedTuple):
@@ -89,8 +91,9 @@ class Counters(NamedTuple):
     """`COLUMN_COUNT` for each tier, and then for each site."""
     fleet: Any
     extremes: Any
+    histograms: Any
+    """For each tier, the counts of the three kinds of `percents`."""
     conditions: Any
-    tier_indices: Any
     percents: Any
     """Three by device: those of `errors`, `regression_errors` and `forecast_errors`."""
     contributor_delays: Any
@@ -131,6 +134,7 @@ def compile_kernel() -> Kernel:
 
     for function in (
         *classification.ROW_FUNCTIONS,
+        _prefetch_sums,
         _get_marks,
         _find_bucket,
         _get_first_report_time,
@@ -172,15 +176,19 @@ def _add_rows(
     rules: ScanRules,
     sites: Sequence[SiteRule],
     counters: Counters,
-) -> None:
+) -> int:
+    """The result only keeps the compiler from removing `_prefetch_sums`."""
     # It is one function because Numba counts the references of each array that a call passes.
-    sums, fleet, extremes, conditions, tier_indices, percents = counters[:6]
+    sums, fleet, extremes, histograms, conditions, percents = counters[:6]
     contributor_delays, idle_times, agent_versions = counters[6:]
+    prefetched_sum = 0
     for index in range(len(rows)):
+        if index % _PREFETCH_COUNT == 0:
+            prefetched_sum += _prefetch_sums(sums, site_indices[index : index + _PREFETCH_COUNT])
         if site_indices[index] == REPLACED_SITE:
             continue
         row, site = rows[index], sites[site_indices[index]]
-        tier_index = tier_indices[index] = min(_find_bucket(TIERS, row.tier), _TIER_COUNT - 1)
+        tier_index = min(_find_bucket(TIERS, row.tier), _TIER_COUNT - 1)
         state = classification.get_state(row, criteria)
         activity = classification.get_activity(row, criteria, site)
         marks = _get_marks(row, criteria, site, state, activity)
@@ -203,6 +211,8 @@ def _add_rows(
             percents[3 * index] = row.report_percent
             percents[3 * index + 1] = row.regression_percent
             error_age = criteria.version - row.report_version
+        for kind in range(3):
+            histograms[(3 * tier_index + kind) * PERCENT_COUNT + percents[3 * index + kind]] += 1
         is_connected = has_contact and classification.is_connected(row, criteria)
 
         for group in (tier_index, _TIER_COUNT + site_indices[index]):
@@ -247,6 +257,18 @@ def _add_rows(
         period_seconds = max(row.next_check_in - row.time, criteria.round_seconds)
         is_in_use = criteria.time <= row.time + _REMOVED_MISSED_CONTACT_COUNT * period_seconds
         fleet[INTERVALS + row.interval_seconds] += is_in_use
+    return prefetched_sum
+
+
+def _prefetch_sums(sums: Any, site_indices: Sequence[int]) -> int:
+    """Load the usual columns in a short loop, whose cache misses overlap."""
+    total = 0
+    for site_index in site_indices:
+        if site_index != REPLACED_SITE:
+            start = (_TIER_COUNT + site_index) * COLUMN_COUNT
+            total += sums[start] + sums[start + FIRST_MARK - 1]
+            total += sums[start + USED_BYTES] + sums[start + FALSE_ALARM_COUNT]
+    return total
 
 
 def _get_marks(
@@ -284,7 +306,7 @@ def create_counters(site_count: int, device_count: int) -> Counters:
         fleet=np.zeros(COUNTER_COUNT, np.int64),
         extremes=np.array([0.0, math.inf]),
         conditions=np.zeros(device_count, np.uint16),
-        tier_indices=np.zeros(device_count, np.uint8),
+        histograms=np.zeros(_TIER_COUNT * 3 * PERCENT_COUNT, np.int64),
         percents=np.full(3 * device_count, NO_PERCENT, np.uint8),
         contributor_delays=np.full(device_count, -math.inf, np.float32),
         idle_times=None,
@@ -295,7 +317,6 @@ def create_counters(site_count: int, device_count: int) -> Counters:
 def slice_counters(counters: Counters, start: int, stop: int) -> Counters:
     return counters._replace(
         conditions=counters.conditions[start:stop],
-        tier_indices=counters.tier_indices[start:stop],
         percents=counters.percents[3 * start : 3 * stop],
         contributor_delays=counters.contributor_delays[start:stop],
         idle_times=np.full(stop - start, math.inf),

@@ -4,7 +4,9 @@ Counts and sums are exact. What needs a Python object per device comes from a sa
 fleet, or beyond `SAMPLE_SIZE` devices the same pseudorandom ones in each scan.
 """
 
+import itertools
 import math
+import operator
 from collections import Counter, defaultdict
 from collections.abc import Collection
 from functools import cached_property
@@ -104,7 +106,10 @@ class FleetScan:
         hashes = np.arange(start, start + len(rows), dtype=np.uint32) * _GOLDEN_MULTIPLIER
         indices = np.flatnonzero(hashes <= np.uint32((2**32 - 1) >> shift))
         self._samples.append(sample := np.empty(len(indices), _SAMPLE_DTYPE))
-        sample["number"], sample[_SAMPLE_FIELDS] = start + indices, rows[indices][_SAMPLE_FIELDS]
+        sample["number"], sample[_SAMPLE_FIELDS] = (
+            start + indices,
+            rows.take(indices)[_SAMPLE_FIELDS],
+        )
 
     def prepare_kernel(self, add_rows: kernel.Kernel) -> None:
         """Call `add_rows` without rows, which compiles it."""
@@ -233,7 +238,8 @@ class FleetScan:
     @cached_property
     def summary(self) -> FleetSummary:
         fleet, extremes = self._counters.fleet, self._counters.extremes
-        total, tiers = GroupSummary(), self._summarize_groups(self._counters.tier_indices, None)
+        total = GroupSummary()
+        tiers = _create_groups(self._sums[: len(TIERS)], self._counters.histograms)
         for group in tiers:
             total.merge(group)
         site_sums, first_report_time = self._sums[len(TIERS) :], extremes[kernel.FIRST_REPORT_TIME]
@@ -294,42 +300,24 @@ class FleetScan:
         required = self._find_site_indices([*names, *self.view.sites])
         is_listed[[index for index in required if index < len(sums)]] = True
         indices = np.flatnonzero(is_listed & has_devices)
-        groups = self._summarize_groups(self.directory.device_sites, indices)
+        groups = _create_groups(sums[indices], self._count_percents(indices))
         return dict(zip((all_names[index] for index in indices.tolist()), groups, strict=True))
 
-    def _summarize_groups(
-        self, device_groups: NDArray[Any], site_indices: NDArray[np.intp] | None
-    ) -> list[GroupSummary]:
-        """Return those of the sites with these indices, or of the tiers."""
-        if site_indices is None:
-            sums, positions = self._sums[: len(TIERS)], np.arange(len(TIERS), dtype=np.int32)
-        else:
-            sums = self._sums[len(TIERS) + site_indices]
-            positions = np.full(len(self.directory.site_names), -1, np.int32)
-            positions[site_indices] = np.arange(len(site_indices))
-        histograms = np.zeros((len(sums), 3, NO_PERCENT + 1), np.int32)
+    def _count_percents(self, site_indices: NDArray[np.intp]) -> NDArray[np.int32]:
+        """Return the histograms of these sites, like those of the tiers."""
+        histograms = np.zeros(3 * kernel.PERCENT_COUNT * len(site_indices), np.int32)
+        offsets = np.full(len(self.directory.site_names), -1, np.int32)
+        offsets[site_indices] = np.arange(0, len(histograms), 3 * kernel.PERCENT_COUNT)
         percents = self._counters.percents.reshape(-1, 3)
         for start in range(0, self.device_count, _HISTOGRAM_CHUNK_SIZE):
-            chunk = slice(start, min(start + _HISTOGRAM_CHUNK_SIZE, self.device_count))
-            groups, values = positions[device_groups[chunk]], percents[chunk]
-            if len(sums) < len(positions):
-                indices = np.flatnonzero(groups >= 0)
-                groups, values = groups[indices], values[indices]
+            stop = min(start + _HISTOGRAM_CHUNK_SIZE, self.device_count)
+            starts = offsets.take(self.directory.device_sites[start:stop])
+            indices = np.flatnonzero(starts >= 0)
+            starts, values = starts.take(indices), percents[start:stop].take(indices, axis=0)
             for kind in range(3):
-                if values[:, kind].min(initial=NO_PERCENT) < NO_PERCENT:
-                    cells = (3 * groups + kind) * (NO_PERCENT + 1) + values[:, kind]
-                    np.add.at(histograms.reshape(-1), cells, np.int32(1))
-        counts: list[dict[int, int]] = [{} for _ in range(3 * len(sums))]
-        flat = histograms.reshape(-1, NO_PERCENT + 1)[:, :NO_PERCENT]
-        rows, columns = np.nonzero(flat)
-        for row, percent, count in zip(
-            *(a.tolist() for a in (rows, columns, flat[rows, columns])), strict=True
-        ):
-            counts[row][percent] = count
-        return [
-            _create_group(items, *map(_create_reports, counts[3 * index : 3 * index + 3]))
-            for index, items in enumerate(sums.tolist())
-        ]
+                cells = starts + kind * kernel.PERCENT_COUNT + values[:, kind]
+                np.add.at(histograms, cells, np.int32(1))
+        return histograms
 
     def _find_site_indices(self, names: Collection[str]) -> list[int]:
         indices = self.directory.site_indices
@@ -356,8 +344,17 @@ def _find_outages(sums: NDArray[np.int64]) -> NDArray[np.bool_]:
 
 
 def _create_reports(percent_counts: dict[int, int]) -> ErrorReports:
-    percent_sum = sum(percent * count for percent, count in percent_counts.items())
+    percent_sum = sum(map(operator.mul, percent_counts, percent_counts.values()))
     return ErrorReports(sum(percent_counts.values()), percent_sum, percent_counts)
+
+
+def _create_groups(sums: NDArray[np.int64], histograms: NDArray[Any]) -> list[GroupSummary]:
+    counts = histograms.reshape(-1, kernel.PERCENT_COUNT)[:, :NO_PERCENT]
+    rows, percents = np.nonzero(counts)
+    items = zip(percents.tolist(), counts[rows, percents].tolist(), strict=True)
+    sizes = np.bincount(rows, minlength=len(counts)).tolist()
+    reports = (_create_reports(dict(itertools.islice(items, size))) for size in sizes)
+    return [_create_group(row, *itertools.islice(reports, 3)) for row in sums.tolist()]
 
 
 def _create_group(

@@ -106,9 +106,18 @@ class FleetScanner:
             rows = table.read_summaries(range(start, min(start + page_size, scan.device_count)))
             return rows, scan.directory.find_sites(table, start, rows)
 
+        adding: asyncio.Future[None] | None = None
         for start in range(0, scan.device_count, page_size):
             rows, sites = await self._read_table(scan.directory, partial(read_page, start=start))
-            scan.add_rows(start, rows, sites, add_rows)
+            if adding:
+                await adding
+            if add_rows is kernel.add_rows_in_python:
+                scan.add_rows(start, rows, sites, add_rows)
+            else:  # It releases the GIL, so the next page is read meanwhile.
+                add_page = partial(scan.add_rows, start, rows, sites, add_rows)
+                adding = asyncio.get_running_loop().run_in_executor(None, add_page)
+        if adding:
+            await adding
 
     async def _read_table(
         self, directory: DeviceDirectory, read: Callable[[RecordTable], ResultT]
