@@ -187,29 +187,29 @@ def test_undo_returns_to_the_trained_weights_of_a_model_that_was_started_again(t
             agent.check_export(cluster)
 
 
-def test_undo_during_an_outage_does_not_let_the_remnant_train(tmp_path):
+def test_undo_during_an_outage_does_not_let_the_minority_train(tmp_path):
     with run_operated_cluster(tmp_path / "cluster", 1) as cluster:
         devices = cluster.enroll([(f"ap{index}", "site", 128) for index in range(8)])
         cluster.read_output("configure", "--quorum=auto")
         cluster.start_next_round()
         run_rounds(cluster, devices, 18)
 
-        def run_remnant():
+        def run_minority():
             for _ in range(20):
                 if assignment := devices[0].check_in().assignment:
                     devices[0].upload(assignment)
                 cluster.start_next_round()
 
-        run_remnant()
+        run_minority()
         assert cluster.client.get_status().plan.quorum == 4
         replace_model(cluster.client, SAME_SIZE, None, {}, True)
         cluster.cluster.wait_until_ready()
         devices[0].version = 0
-        run_remnant()
+        run_minority()
         undo_replacement(cluster, "--allow-below-quorum")
         cluster.cluster.wait_until_ready()
         devices[0].version = 0
-        run_remnant()
+        run_minority()
 
         status = cluster.client.get_status()
         assert (status.version, status.staged_update_count) == (status.model_version, 1)

@@ -33,6 +33,7 @@ pytestmark = pytest.mark.integration
 FIXED_PACE = Settings(daily_bytes=100_000, recipe=Recipe(maximum_daily_contacts=32))
 AUTOMATIC_PACE = Settings(daily_bytes=100_000)
 DEVICE_COUNT = 240
+OUTAGE_ROUND_COUNT = 40
 
 
 class ScheduledFleet:
@@ -142,50 +143,50 @@ async def test_plan_follows_a_rollout_that_fills_only_the_first_rounds(fleet):
     assert (await fleet.harness.read_view()).control.participant_counts[128] == 20
 
 
-@pytest.mark.parametrize("remnant_count", [1, DEVICE_COUNT // 6])
-async def test_remnant_of_a_trained_fleet_publishes_nothing_for_a_week(fleet, remnant_count):
+@pytest.mark.parametrize("minority_count", [1, DEVICE_COUNT // 6])
+async def test_minority_of_a_trained_fleet_publishes_nothing_for_a_week(fleet, minority_count):
     harness = fleet.harness
     full_plan, _ = await fleet.run_rounds(DEVICE_COUNT, 20)
-    await fleet.run_rounds(remnant_count, 20)
+    await fleet.run_rounds(minority_count, 20)
     held_version = (await harness.read_view()).head.version
     for _ in range(7):
         await harness.advance_time(SECONDS_PER_DAY)
-        assert (await fleet.run_rounds(remnant_count, 4))[1] == 0
+        assert (await fleet.run_rounds(minority_count, 4))[1] == 0
     plan, version_count = await fleet.run_rounds(DEVICE_COUNT, 8)
     assert plan == full_plan
     assert version_count > 0
     [record] = await harness.context.model.read_versions(held_version + 1, held_version + 1)
-    assert record.update_counts[0] == DEVICE_COUNT  # The remnant's staged updates are included.
+    assert record.update_counts[0] == DEVICE_COUNT  # The minority's staged updates are included.
     # Devices that have returned in the same round are next due one period later.
     await fleet.run_rounds(DEVICE_COUNT, 1 + math.ceil(plan.tiers[128].period_slots) - 8)
     assert await fleet.run_rounds(DEVICE_COUNT, 16) == (full_plan, 16)
 
 
 @pytest.mark.parametrize(
-    ("remnant_percent", "round_count", "is_contiguous"),
+    ("minority_percent", "round_count", "is_contiguous"),
     [(45, 18, True), (45, 18, False), (49, 25, False), (55, 18, False)],
 )
-async def test_remnant_that_reaches_the_quorum_is_held_before_the_regular_scan(
-    fleet, remnant_percent, round_count, is_contiguous
+async def test_minority_that_reaches_the_quorum_is_held_before_the_regular_scan(
+    fleet, minority_percent, round_count, is_contiguous
 ):
-    harness, remnant_count = fleet.harness, remnant_percent * DEVICE_COUNT // 100
+    harness, minority_count = fleet.harness, minority_percent * DEVICE_COUNT // 100
     await fleet.defer_first_check_ins()
     plan, _ = await fleet.run_rounds(DEVICE_COUNT, round_count)
-    if not is_contiguous:  # Every cohort then has about the remnant's share of its devices.
-        harness.devices.sort(key=lambda device: device.number * remnant_count % DEVICE_COUNT)
+    if not is_contiguous:  # Every cohort then has about the minority's share of its devices.
+        harness.devices.sort(key=lambda device: device.number * minority_count % DEVICE_COUNT)
     # A device counts as absent only once it has missed a check-in, which takes up to one period.
     version_counts = Counter()
     for _ in range(2 * math.ceil(plan.tiers[128].period_slots)):
-        _, version_count = await fleet.run_rounds(remnant_count, 1)
+        _, version_count = await fleet.run_rounds(minority_count, 1)
         scan = await FleetScanner(harness.context).scan(await harness.read_view())
-        is_remnant = scan.count_participants(requires_update=False)[128] < 0.495 * DEVICE_COUNT
-        version_counts[is_remnant] += version_count
-    assert is_remnant == (remnant_percent < 50)
+        is_minority = scan.count_participants(requires_update=False)[128] < 0.495 * DEVICE_COUNT
+        version_counts[is_minority] += version_count
+    assert is_minority == (minority_percent < 50)
     assert version_counts[True] == 0
-    assert (scan.view.control.plan.quorum > remnant_count) == is_remnant
+    assert (scan.view.control.plan.quorum > minority_count) == is_minority
 
 
-async def test_remnant_is_held_in_the_round_in_which_the_other_sites_are_paused(fleet):
+async def test_minority_is_held_in_the_round_in_which_the_other_sites_are_paused(fleet):
     harness = fleet.harness
     for device in harness.devices:
         if device.number % 9 not in (0, 2, 4, 6):
@@ -201,16 +202,16 @@ async def test_remnant_is_held_in_the_round_in_which_the_other_sites_are_paused(
 
 @pytest.mark.parametrize("is_revoked", [False, True])
 async def test_training_resumes_after_a_permanent_shrink(fleet, is_revoked):
-    remnant_count = DEVICE_COUNT // 6
+    minority_count = DEVICE_COUNT // 6
     await fleet.run_rounds(DEVICE_COUNT, 20)
-    await fleet.run_rounds(remnant_count, 20)
+    await fleet.run_rounds(minority_count, 20)
     if is_revoked:
-        for device in fleet.harness.devices[remnant_count:]:
+        for device in fleet.harness.devices[minority_count:]:
             await fleet.harness.change_record(device, revoked=True)
     else:
         await fleet.harness.advance_time(12 * SECONDS_PER_DAY)
-    await fleet.run_rounds(remnant_count, 8)
-    assert (await fleet.run_rounds(remnant_count, 8))[1] == 8
+    await fleet.run_rounds(minority_count, 8)
+    assert (await fleet.run_rounds(minority_count, 8))[1] == 8
 
 
 async def test_rounds_keep_their_quorum_when_the_schedule_changes(fleet):
@@ -263,7 +264,7 @@ async def test_round_with_quorum_is_published_before_the_scan(fleet, monkeypatch
     assert scanned_versions == [1]
 
 
-async def test_remnant_waits_although_all_rounds_of_the_fleet_sealed_early(tmp_path):
+async def test_minority_waits_although_all_rounds_of_the_fleet_sealed_early(tmp_path):
     settings = replace(FIXED_PACE, daily_bytes=10**9, cohort_size=7, round_seconds=600)
     harness = await CoordinatorHarness.create(tmp_path, (128,) * 7, settings)
     fleet = ScheduledFleet(harness)
@@ -336,12 +337,24 @@ async def test_wait_ends_when_a_round_reaches_the_raised_quorum(tmp_path):
 
 
 async def train_through_outage(fleet, monkeypatch):
-    """Run 20 rounds, then record an outage of 40. Return the plan from before the outage."""
-    harness, read_view = fleet.harness, fleet.harness.read_view
+    """Run 20 rounds, then record an outage. Return the plan from before the outage."""
     await fleet.defer_first_check_ins()
     plan, _ = await fleet.run_rounds(DEVICE_COUNT, 20)
-    start_time = (await read_view()).time
-    outage = start_time, start_time + 40 * plan.round_seconds
+    await record_outage(fleet, monkeypatch)
+    return plan
+
+
+async def skip_backoff(fleet):
+    """Let the time pass in which devices may back off: twice that of the outage."""
+    view = await fleet.harness.read_view()
+    round_seconds = view.control.plan.round_seconds
+    await fleet.end_round(view.clock.outage[1] + (2 * OUTAGE_ROUND_COUNT + 3) * round_seconds)
+
+
+async def record_outage(fleet, monkeypatch):
+    harness, read_view = fleet.harness, fleet.harness.read_view
+    view = await read_view()
+    outage = view.time, view.time + OUTAGE_ROUND_COUNT * view.control.plan.round_seconds
 
     async def read_view_with_outage():
         view = await read_view()
@@ -349,27 +362,36 @@ async def train_through_outage(fleet, monkeypatch):
 
     monkeypatch.setattr(harness, "read_view", read_view_with_outage)
     await fleet.end_round(outage[1])
-    return plan
 
 
-@pytest.mark.parametrize("remnant_count", [4, 30, 108])
-async def test_remnant_publishes_nothing_after_an_outage_of_the_cluster(
-    fleet, monkeypatch, remnant_count
+@pytest.mark.parametrize("running_count", [4, 30, 108])
+async def test_minority_trains_only_until_the_backoff_after_an_outage_has_ended(
+    fleet, monkeypatch, running_count
 ):
-    await train_through_outage(fleet, monkeypatch)
-    assert (await fleet.run_rounds(remnant_count, 8))[1] == 0
+    initial_plan = await train_through_outage(fleet, monkeypatch)
+    for _ in range(8):
+        plan, version_count = await fleet.run_rounds(running_count, 1)
+        assert plan == initial_plan
+        assert running_count >= plan.quorum or version_count == 0
+    await skip_backoff(fleet)
+    assert (await fleet.run_rounds(running_count, 8))[1] == 0
     assert (await fleet.run_rounds(DEVICE_COUNT, 8))[1] > 0
+
+
+async def test_outage_does_not_resume_suspended_training(fleet, monkeypatch):
+    await fleet.run_rounds(DEVICE_COUNT, 20)
+    await fleet.run_rounds(DEVICE_COUNT // 3, 20)
+    await record_outage(fleet, monkeypatch)
+    assert (await fleet.run_rounds(DEVICE_COUNT // 3, 8))[1] == 0
 
 
 async def test_quorum_is_restored_in_the_round_in_which_the_fleet_returns(fleet, monkeypatch):
     initial_plan = await train_through_outage(fleet, monkeypatch)
+    await skip_backoff(fleet)
     assert (await fleet.run_rounds(DEVICE_COUNT // 3, 1))[1] == 0
     assert await fleet.run_rounds(DEVICE_COUNT, 1) == (initial_plan, 1)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a device in its backoff is as silent as a dead one"
-)
 async def test_quorum_is_unchanged_while_most_devices_back_off_after_an_outage(fleet, monkeypatch):
     initial_plan = await train_through_outage(fleet, monkeypatch)
     plan, version_count = await fleet.run_rounds(DEVICE_COUNT // 3, 1)

@@ -241,7 +241,7 @@ def test_rotation_needs_a_new_backup(cluster, devices, page, tmp_path):
     assert_health(cluster, page, ATTENTION, cause, advice, "SparsefedBackupNeeded")
 
 
-def test_remnant_of_the_fleet_is_not_advised_to_lower_the_quorum(cluster):
+def test_minority_of_the_fleet_is_not_advised_to_lower_the_quorum(cluster):
     cluster.read_output("configure", "--quorum", "auto")
     devices = cluster.enroll([(f"ap-{n}", f"site-{n}", 128) for n in range(12)])
     cluster.start_next_round()

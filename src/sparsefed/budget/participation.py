@@ -1,21 +1,72 @@
-"""Keeps a remnant of the fleet from undoing what the whole fleet has learned.
+"""Decides which devices the plan counts on, and suspends training while too few take part.
 
-A device contributes once to a version, so a quorum above the remnant's size stops training and
-discards nothing. journal/participation.md has the alternatives.
+A small part of a trained fleet would undo what the whole fleet has learned. So the leader stores
+the peak number of contributors, and compares each count with half of it. While training is
+suspended, that half is the automatic quorum. A device contributes once to a version, so this stops
+training and discards nothing.
+
+Devices that back off after the cluster's own outage keep the state as it is. Until their backoff
+has ended, after 8 hours at most, the others train with the whole fleet's quorum and pace.
+journal/participation.md has the alternatives.
 """
 
 import math
+from collections.abc import Mapping
+from enum import Enum, auto
+from typing import NamedTuple
 
 import msgspec
 
 from sparsefed.units import SECONDS_PER_DAY
 
+NEGLIGIBLE_ABSENT_SHARE = 0.25
+"""With fewer absent devices than this, the plan is that of all enrolled ones."""
+# A plan tolerates this relative error, because its quorum is far below its cohort.
+_TOLERATED_SHARE = 0.4
 _REQUIRED_SHARE = 0.5
-# The smaller a remnant is, the longer it takes to count as the whole fleet.
+# The fewer devices remain, the longer they take to count as the whole fleet.
 _HALF_LIFE_SECONDS = 7 * SECONDS_PER_DAY
 # Half of this many devices train a model as well as any larger fleet.
 _MAXIMUM_PEAK_COUNT = 4_000
 _TOLERATED_GROWTH_FACTOR = 1.1  # Saves writes of the control record.
+
+
+class TrainingState(Enum):
+    ACTIVE = auto()
+    SUSPENDED = auto()
+
+
+class Availability(Enum):
+    """How the contributors compare with the required count."""
+
+    SUFFICIENT = auto()
+    BACKING_OFF = auto()
+    """Sufficient only with those that an outage of the cluster has made back off."""
+    INSUFFICIENT = auto()
+
+
+TRANSITIONS = {
+    (TrainingState.ACTIVE, Availability.SUFFICIENT): TrainingState.ACTIVE,
+    (TrainingState.ACTIVE, Availability.BACKING_OFF): TrainingState.ACTIVE,
+    (TrainingState.ACTIVE, Availability.INSUFFICIENT): TrainingState.SUSPENDED,
+    (TrainingState.SUSPENDED, Availability.SUFFICIENT): TrainingState.ACTIVE,
+    (TrainingState.SUSPENDED, Availability.BACKING_OFF): TrainingState.SUSPENDED,
+    (TrainingState.SUSPENDED, Availability.INSUFFICIENT): TrainingState.SUSPENDED,
+}
+
+
+class ContributorCounts(NamedTuple):
+    """Of the devices that have trained the model, and are neither revoked nor quarantined."""
+
+    total: int
+    present: int
+    backing_off: int
+
+    def classify_availability(self, required_count: int) -> Availability:
+        if self.present >= required_count:
+            return Availability.SUFFICIENT
+        is_expected = self.present + self.backing_off >= required_count
+        return Availability.BACKING_OFF if is_expected else Availability.INSUFFICIENT
 
 
 class ParticipationPeak(msgspec.Struct, frozen=True):
@@ -25,7 +76,11 @@ class ParticipationPeak(msgspec.Struct, frozen=True):
     time: float = 0.0
     """`device_count` decays from this time on."""
     required_count: int = 0
-    """While too few of them take part: the minimum of the automatic quorum. Otherwise 0."""
+    """While training is suspended: the minimum of the automatic quorum. Otherwise 0."""
+
+    @property
+    def state(self) -> TrainingState:
+        return TrainingState.SUSPENDED if self.required_count else TrainingState.ACTIVE
 
 
 def can_peak_grow(peak: ParticipationPeak, enrolled_count: int, now: float) -> bool:
@@ -34,7 +89,7 @@ def can_peak_grow(peak: ParticipationPeak, enrolled_count: int, now: float) -> b
 
 
 def compute_required_count(peak: ParticipationPeak, now: float) -> int:
-    """Return the number of participants below which training waits at the time `now`."""
+    """Return the number of participants below which training is suspended at the time `now`."""
     return math.ceil(_REQUIRED_SHARE * _compute_decayed_count(peak, now))
 
 
@@ -43,24 +98,42 @@ def _compute_decayed_count(peak: ParticipationPeak, now: float) -> float:
 
 
 def update_peak(
-    peak: ParticipationPeak,
-    contributor_count: int,
-    present_count: int,
-    now: float,
-    backing_off_count: int = 0,
+    peak: ParticipationPeak, counts: ContributorCounts, now: float
 ) -> ParticipationPeak:
-    """Return `peak` itself unless it has changed enough to be stored again.
-
-    `contributor_count` devices have trained the model and are neither revoked nor quarantined.
-    `present_count` of them take part at the time `now`. `backing_off_count` more are absent only
-    because of the cluster's own outage, so they neither start nor end the wait.
-    """
+    """Return `peak` itself unless it has changed enough to be stored again."""
     decayed_count = _compute_decayed_count(peak, now)
-    count = min(max(decayed_count, present_count), contributor_count, _MAXIMUM_PEAK_COUNT)
+    count = min(max(decayed_count, counts.present), counts.total, _MAXIMUM_PEAK_COUNT)
     required_count = math.ceil(_REQUIRED_SHARE * count)
-    if present_count + (0 if peak.required_count else backing_off_count) >= required_count:
+    if (
+        TRANSITIONS[peak.state, counts.classify_availability(required_count)]
+        is TrainingState.ACTIVE
+    ):
         required_count = 0
     is_near = decayed_count <= count <= _TOLERATED_GROWTH_FACTOR * decayed_count
     if is_near and required_count == peak.required_count:
         return peak
     return ParticipationPeak(count, now, required_count)
+
+
+def choose_participant_counts(
+    enrolled_counts: Mapping[int, int],
+    planned_counts: dict[int, int] | None,
+    counts: dict[int, int],
+) -> dict[int, int] | None:
+    """Return the next `planned_counts`, by tier, which follow only a large change of `counts`.
+
+    None means all enrolled devices.
+    """
+
+    def is_near(other_counts: Mapping[int, int], share: float) -> bool:
+        error = sum(abs(counts[tier] - count) for tier, count in other_counts.items())
+        return error <= share * sum(other_counts.values())
+
+    # After a total outage, the devices that return are most likely the same ones.
+    if not any(counts.values()):
+        return planned_counts
+    if is_near(enrolled_counts, NEGLIGIBLE_ABSENT_SHARE):
+        return None
+    if is_near(planned_counts or enrolled_counts, _TOLERATED_SHARE):
+        return planned_counts
+    return counts

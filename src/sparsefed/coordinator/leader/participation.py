@@ -1,4 +1,12 @@
-"""Makes the automatic quorum and pace follow the devices that take part in training."""
+"""Counts the devices that take part, and stores what `budget.participation` decides.
+
+| Trigger | Result |
+|---|---|
+| A round starts or ends, and too few contributors may be left | Training is suspended |
+| A round has too few updates or too many | The plan and the peak follow the count |
+| Absent devices may be back, or 16 rounds have passed | The same |
+| A round is sealed early, and the peak can still grow | The peak grows |
+"""
 
 import dataclasses
 import math
@@ -8,8 +16,12 @@ import structlog
 from msgspec.structs import replace
 
 from sparsefed.budget.participation import (
+    NEGLIGIBLE_ABSENT_SHARE,
+    ContributorCounts,
     ParticipationPeak,
+    TrainingState,
     can_peak_grow,
+    choose_participant_counts,
     compute_required_count,
     update_peak,
 )
@@ -32,18 +44,9 @@ _SURPLUS_FACTOR = 2
 # Before this many aborts, a missing upload or check-in is taken for a transient fault.
 _STALLED_ROUND_COUNT = 2
 _RECENT_VERSION_COUNT = 4
-_SILENT_ACTIVITIES = (
-    Activity.NEVER_SEEN,
-    Activity.BACKING_OFF,
-    Activity.UNREACHABLE,
-    Activity.LATE_CHECK_IN,
-)
+_SILENT_ACTIVITIES = (Activity.NEVER_SEEN, Activity.UNREACHABLE, Activity.LATE_CHECK_IN)
 # A few participants have long rounds, whose end a returning fleet should not have to wait for.
 _REDUCED_PLAN_INTERVAL_SECONDS = 240.0
-# A plan tolerates this relative error, because its quorum is far below its cohort.
-_TOLERATED_SHARE = 0.4
-# With fewer absent devices than this, the plan is again that of all enrolled ones.
-_NORMAL_ABSENT_SHARE = 0.25
 
 _logger = structlog.get_logger()
 
@@ -58,10 +61,9 @@ class ParticipationMonitor:
         self._next_peak_scan_time = -math.inf
         self._scanned_deadline: float | None = None
         self._scanned_version: int | None = None
-        self._remnant_scan_time = -math.inf
-        self._remnant_check: tuple[float, bool] | None = None
-        """The deadline of the last round that was checked, and whether it had passed."""
-        self._is_remnant_excused = False
+        self._availability_scan_time = -math.inf
+        self._checked_round: tuple[float, bool] | None = None
+        """The deadline at the last check of the availability, and whether it had passed."""
         self._opening_head: Head | None = None
         self._is_scan_deferred = False
 
@@ -69,7 +71,7 @@ class ParticipationMonitor:
         """Return True if the plan in `view` is out of date, and the view must be read again."""
         if self._opening_head is None or self._opening_head.version != view.head.version:
             self._opening_head = view.head
-        if await self._hold_remnant(view, publisher, now):
+        if await self._check_availability(view, publisher, now):
             return True
         was_deferred = self._is_scan_deferred
         if view.head.sealed or not (was_deferred or await self._is_scan_due(view, publisher, now)):
@@ -92,48 +94,39 @@ class ParticipationMonitor:
             self._scanned_deadline = None if is_after_seal else view.head.deadline
         return is_changed
 
-    async def _hold_remnant(self, view: ClusterView, publisher: Publisher, now: float) -> bool:
-        """Raise the quorum before a remnant that reaches it can seal a version.
+    async def _check_availability(
+        self, view: ClusterView, publisher: Publisher, now: float
+    ) -> bool:
+        """Suspend training before too few contributors can seal a version. Return True if so.
 
         The check at a round's start covers an early seal, and usually saves the scan at its end.
         """
         head, control, peak = view.head, view.control, view.control.participation_peak
         is_enabled = control.settings.quorum is None and not control.settings.paused
-        if head.sealed or head.deadline is None or not is_enabled or peak.required_count:
+        if head.sealed or head.deadline is None or not is_enabled or _is_suspended(control):
             return False
-        check = head.deadline, now >= head.deadline
-        if check == self._remnant_check and not self._is_remnant_excused:
+        if (checked_round := (head.deadline, now >= head.deadline)) == self._checked_round:
             return False
-        is_sealing = await _is_seal_due(view, publisher, now)
-        if check == self._remnant_check and not is_sealing:
-            return False
-        if await self._is_remnant_scan_due(view, publisher, now):
-            scan = await self._fleet.poll_scan(dataclasses.replace(view, time=now))
-            if scan is None and self._is_remnant_excused and is_sealing:
-                scan = self._fleet.latest
-            if scan is None:
+        if await self._may_lack_contributors(view, publisher, now):
+            if (scan := await self._fleet.poll_scan(dataclasses.replace(view, time=now))) is None:
                 return False
-            lowered = _compute_peak(peak, scan, now)
-            # After the cluster's own outage, the devices have until the seal to return.
-            excused = _compute_peak(peak, scan, now, excuses_backoff=not is_sealing)
-            self._is_remnant_excused = lowered.required_count > excused.required_count
-            if excused.required_count:
-                await self._write_plan(view, replace(control, participation_peak=lowered), now)
+            control = replace(control, participation_peak=_compute_peak(peak, scan, now))
+            if _is_suspended(control):
+                await self._write_plan(view, control, now)
                 return True
-            self._remnant_scan_time = -math.inf if self._is_remnant_excused else now
-        else:
-            self._is_remnant_excused = False
-        self._remnant_check = check
+            self._availability_scan_time = now
+        self._checked_round = checked_round
         return False
 
-    async def _is_remnant_scan_due(
+    async def _may_lack_contributors(
         self, view: ClusterView, publisher: Publisher, now: float
     ) -> bool:
-        """Return False if the latest scan, or the round's updates, rule out a remnant."""
+        """Return False if the latest scan, or the round's updates, show enough contributors."""
         control, scan = view.control, self._fleet.latest
         required_count = compute_required_count(control.participation_peak, now)
         minimum_seconds = _INTERVAL_SECONDS_PER_DEVICE * sum(control.device_counts.values())
-        if required_count <= control.plan.quorum or now < self._remnant_scan_time + minimum_seconds:
+        is_recent = now < self._availability_scan_time + minimum_seconds
+        if required_count <= control.plan.quorum or is_recent:
             return False
         seal_time = max(now, view.head.deadline or now)
         if scan and scan.count_remaining_contributors(view, seal_time) >= required_count:
@@ -170,7 +163,7 @@ class ParticipationMonitor:
         if can_shorten_round and elapsed_seconds >= _REDUCED_PLAN_INTERVAL_SECONDS:
             return True
         # An early seal reaches no deadline, and its complete cohort suggests that devices are back.
-        has_absent_devices = control.participant_counts or control.participation_peak.required_count
+        has_absent_devices = control.participant_counts or _is_suspended(control)
         if has_absent_devices and _has_sealed_early(view, now):
             return self._scanned_version != head.version
         if head.deadline is None or now < head.deadline or head.deadline == self._scanned_deadline:
@@ -180,7 +173,7 @@ class ParticipationMonitor:
             count_updates(await publisher.read_segments(head.version)),
         )
         is_expected = plan.quorum <= update_count <= _SURPLUS_FACTOR * plan.cohort_size
-        is_expected &= not control.participation_peak.required_count  # The devices may be back.
+        is_expected &= not _is_suspended(control)  # The devices may be back.
         regular_seconds = _REGULAR_INTERVAL_ROUND_COUNT * plan.round_seconds
         return not is_expected or elapsed_seconds >= regular_seconds
 
@@ -192,14 +185,17 @@ class ParticipationMonitor:
         if scan is None:
             return None
         counts = scan.count_participants(requires_update)
+        expected_activities = [Activity.BACKING_OFF]
         if not requires_update and await self._has_recent_full_round(view):
-            for tier in counts:
-                activities = scan.summary.tiers[tier].activities
-                counts[tier] += sum(activities.get(item, 0) for item in _SILENT_ACTIVITIES)
+            expected_activities += _SILENT_ACTIVITIES
+        for tier in counts:
+            activities = scan.summary.tiers[tier].activities
+            counts[tier] += sum(activities.get(item, 0) for item in expected_activities)
         control = view.control
-        planned_counts = choose_participant_counts(control, counts)
-        keeps_plan = planned_counts == control.participant_counts
-        peak = _compute_peak(control.participation_peak, scan, now, requires_update, keeps_plan)
+        planned_counts = choose_participant_counts(
+            control.device_counts, control.participant_counts, counts
+        )
+        peak = _compute_peak(control.participation_peak, scan, now, requires_update)
         return replace(control, participant_counts=planned_counts, participation_peak=peak)
 
     async def _has_recent_full_round(self, view: ClusterView) -> bool:
@@ -212,7 +208,7 @@ class ParticipationMonitor:
         # A version collects the updates of all the rounds since its predecessor.
         return any(
             record.update_counts[0] / max((record.time - previous.time) / plan.round_seconds, 1)
-            >= (1 - _NORMAL_ABSENT_SHARE) * plan.cohort_size
+            >= (1 - NEGLIGIBLE_ABSENT_SHARE) * plan.cohort_size
             for previous, record in pairwise(records)
         )
 
@@ -234,32 +230,15 @@ class ParticipationMonitor:
         return True
 
 
-def choose_participant_counts(control: Control, counts: dict[int, int]) -> dict[int, int] | None:
-    """Return the next `control.participant_counts`, which follows only a large change."""
-
-    def is_near(planned_counts: dict[int, int], share: float) -> bool:
-        error = sum(abs(counts[tier] - count) for tier, count in planned_counts.items())
-        return error <= share * sum(planned_counts.values())
-
-    # After a total outage, the devices that return are most likely the same ones.
-    if not any(counts.values()):
-        return control.participant_counts
-    if is_near(control.device_counts, _NORMAL_ABSENT_SHARE):
-        return None
-    if is_near(control.participant_counts or control.device_counts, _TOLERATED_SHARE):
-        return control.participant_counts
-    return counts
+def _is_suspended(control: Control) -> bool:
+    return control.participation_peak.state is TrainingState.SUSPENDED
 
 
 def _compute_peak(
-    peak: ParticipationPeak,
-    scan: FleetScan,
-    now: float,
-    requires_update: bool = False,
-    excuses_backoff: bool = False,
+    peak: ParticipationPeak, scan: FleetScan, now: float, requires_update: bool = False
 ) -> ParticipationPeak:
-    backing_off_count = scan.count_backing_off_contributors() if excuses_backoff else 0
-    return update_peak(peak, *scan.count_contributors(requires_update), now, backing_off_count)
+    counts = *scan.count_contributors(requires_update), scan.count_backing_off_contributors()
+    return update_peak(peak, ContributorCounts(*counts), now)
 
 
 def _has_sealed_early(view: ClusterView, now: float) -> bool:

@@ -147,7 +147,7 @@ class Facts:
 
     @property
     def is_model_protected(self) -> bool:
-        """Whether the automatic quorum stops a remnant, and too few devices are expected back."""
+        """Whether the automatic quorum suspends training, and too few devices are expected back."""
         status = self.status
         planned_count = sum(map(self.count_devices, (*READY, *_EXPECTED_BACK)))
         is_automatic = self.is_collecting and status.settings.quorum is None
