@@ -299,9 +299,17 @@ def test_node_that_is_distant_from_its_start_keeps_serving(cluster):
     cluster.wait_until_ready()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a distant node measures the same")
-def test_near_node_without_baselines_is_slow_during_a_delay(cluster):
-    assert "a round trip to the other nodes" in run_without_baselines(cluster)
+def test_near_node_with_an_empty_disk_is_slow_during_a_delay(cluster):
+    node = cluster.nodes["node2"]
+    for name in ("node0", "node1"):
+        path = cluster.nodes[name].data_directory / "round-trips"
+        wait_until(lambda path=path: path.exists() and '"node2 ' in path.read_text())
+    node.kill()
+    node.wipe_disk()
+    cluster.set_delays({("node2", other): 0.2 for other in ("node0", "node1")})
+    log_offset = len(node.log_path.read_text())
+    node.start()
+    wait_until(lambda: "a round trip to the other nodes" in node.log_path.read_text()[log_offset:])
 
 
 def test_near_node_that_restarts_during_a_delay_is_slow(cluster):

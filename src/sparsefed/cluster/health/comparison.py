@@ -50,6 +50,14 @@ class Sample(NamedTuple):
     """Like `round_trip_seconds`, of each voter's shortest round trip in `Baselines`."""
 
 
+class HealthRequest(msgspec.Struct, frozen=True):
+    has_devices: bool
+    """Tells the peer to measure too, even if no device contacts it."""
+    link: str
+    baseline_seconds: float | None
+    """The peer stores it for `link`, in case the requesting node loses its disk."""
+
+
 class HealthReport(msgspec.Struct, frozen=True):
     """What a node tells the others. The latencies are recent means."""
 
@@ -58,6 +66,8 @@ class HealthReport(msgspec.Struct, frozen=True):
     sync_seconds: float
     retransmission_share: float
     stall_count: int
+    known_baseline_seconds: float | None = None
+    """The shortest round trip to this node that the requesting node has ever reported."""
 
 
 class Anomaly(NamedTuple):

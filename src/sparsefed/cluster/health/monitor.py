@@ -15,6 +15,7 @@ from sparsefed.cluster.health.comparison import (
     SLOW_SECONDS,
     Anomaly,
     HealthReport,
+    HealthRequest,
     Sample,
     SampleWindow,
     needs_slow_disk,
@@ -67,7 +68,12 @@ class HealthMonitor:
         self._node = node
         self._stores = stores
         self._window = SampleWindow()
-        self._disk_probe = DiskProbe(node.data_directory / "disk-probe")
+        self._disk_probe = DiskProbe(probe_path := node.data_directory / "disk-probe")
+        # An operator who deletes only the baselines declares that the distance has changed.
+        self._has_new_disk = not probe_path.exists()
+        with suppress(OSError):
+            probe_path.touch()
+        self._reported_baselines: dict[str, float] = {}
         self._baselines = Baselines(node.data_directory / "round-trips")
         self._peer_probes: dict[NodeConfig, PeerProbe] = {}
         self._peer_activity_time = self._anomaly_time = self._recovery_time = -math.inf
@@ -83,10 +89,18 @@ class HealthMonitor:
 
     def handle_request(self, body: BlobData) -> bytes:
         """Answer a `PeerProbe`."""
-        if msgspec.json.decode(body, type=bool):
+        request = msgspec.json.decode(body, type=HealthRequest)
+        if request.has_devices:
             self._peer_activity_time = time.monotonic()
+        if request.baseline_seconds is not None:
+            self._reported_baselines[request.link] = request.baseline_seconds
+        seconds = self._baselines.get_seconds(request.link)
+        seconds = min(seconds, self._reported_baselines.get(request.link, math.inf))
         is_ready = self._node.get_unready_reason() is None
-        return msgspec.json.encode(self._window.create_report(is_ready))
+        report = self._window.create_report(is_ready)
+        if not math.isinf(seconds):
+            report = msgspec.structs.replace(report, known_baseline_seconds=seconds)
+        return msgspec.json.encode(report)
 
     async def run(self) -> None:
         self._node.set_blob_quorum_missing(False)  # An earlier process may have set it.
@@ -151,13 +165,17 @@ class HealthMonitor:
         client, baselines = self._stores.blob_client, self._baselines
         self._peer_probes = {
             voter: self._peer_probes.get(voter)
-            or PeerProbe(client, voter.blob_address, baselines.get_seconds(link))
+            or PeerProbe(
+                client,
+                voter.blob_address,
+                f"{self._node.name} {link}",
+                baselines.get_seconds(link),
+                self._has_new_disk,
+            )
             for voter, link in links.items()
         }
-        baselines.store_seconds(
-            tasks,
-            {link: self._peer_probes[voter].shortest_seconds for voter, link in links.items()},
-        )
+        seconds = {link: self._peer_probes[voter].shortest_seconds for voter, link in links.items()}
+        baselines.store_seconds(tasks, seconds | self._reported_baselines)
         reports = self._collect_reports(_OLDEST_REPORT_SECONDS)
         has_stalled = any(probe.count_stalls() for probe in self._peer_probes.values())
         is_loss_suspected = self._window.is_loss_suspected(reports.values(), quorum, has_stalled)

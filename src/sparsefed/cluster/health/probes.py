@@ -12,7 +12,7 @@ from pathlib import Path
 
 import msgspec
 
-from sparsefed.cluster.health.comparison import SLOW_SECONDS, HealthReport
+from sparsefed.cluster.health.comparison import SLOW_SECONDS, HealthReport, HealthRequest
 from sparsefed.storage.blob_transport import Address, BlobClient, Frame, FrameType
 from sparsefed.storage.blobs import BlobUnavailableError
 
@@ -76,10 +76,19 @@ class DiskProbe(Probe):
 
 
 class PeerProbe(Probe):
-    def __init__(self, client: BlobClient, address: Address, shortest_seconds: float) -> None:
+    """With `adopts_baseline`, round trips that the peer has stored for `link` count too."""
+
+    def __init__(
+        self,
+        client: BlobClient,
+        address: Address,
+        link: str,
+        shortest_seconds: float,
+        adopts_baseline: bool,
+    ) -> None:
         super().__init__()
         self.has_devices = False
-        """Tells the peer to measure too, even if no device contacts it."""
+        self._link, self._adopts_baseline = link, adopts_baseline
         self.shortest_seconds = shortest_seconds
         self._client = client
         self._address = address
@@ -100,7 +109,9 @@ class PeerProbe(Probe):
         return count if count >= _MINIMUM_STALL_SHARE * len(durations) else 0
 
     async def _run_operation(self) -> None:
-        request = Frame(FrameType.HEALTH, body=msgspec.json.encode(self.has_devices))
+        baseline_seconds = None if math.isinf(self.shortest_seconds) else self.shortest_seconds
+        body = msgspec.json.encode(HealthRequest(self.has_devices, self._link, baseline_seconds))
+        request = Frame(FrameType.HEALTH, body=body)
         try:
             response = await self._client.request(self._address, request, _TIMEOUT_SECONDS)
         except BlobUnavailableError:
@@ -110,6 +121,8 @@ class PeerProbe(Probe):
         self._report_time = time.monotonic()
         seconds = self._report_time - self._start_time
         self._round_trips.append((self._report_time, seconds))
+        if self._adopts_baseline and self._report.known_baseline_seconds is not None:
+            seconds = min(seconds, self._report.known_baseline_seconds)
         self.shortest_seconds = min(self.shortest_seconds, seconds)
 
 
