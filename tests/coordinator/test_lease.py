@@ -2,6 +2,8 @@ import asyncio
 import dataclasses
 from unittest.mock import Mock
 
+import pytest
+
 from sparsefed.coordinator.fleet.keys import LEASE_KEY
 from sparsefed.coordinator.fleet.records import Lease
 from sparsefed.coordinator.leader.lease import LeaderLease
@@ -71,10 +73,12 @@ async def test_slow_node_releases_the_lease_but_leads_if_no_other_does(harness):
     assert await read_holder(harness) == "a"
 
 
-async def test_lease_expires_later_while_the_quorum_is_slow(harness):
+@pytest.mark.parametrize("condition", ["is_quorum_slow", "has_saturated_links"])
+async def test_lease_expires_later_while_writes_are_slow(harness, monkeypatch, condition):
+    monkeypatch.setattr("sparsefed.coordinator.leader.lease._EXPIRY_SECONDS", 0.0)
     await create_lease(harness, "a").acquire()
     takeover = asyncio.create_task(
-        create_lease(harness, "b", is_quorum_slow=lambda: True).acquire()
+        create_lease(harness, "b", **{condition: lambda: True}).acquire()
     )
     await asyncio.sleep(0.5)
 

@@ -19,7 +19,7 @@ from sparsefed.storage.metadata import FailoverError, MetadataUnavailableError
 HEDGE_SECONDS = 0.25
 READ_TIMEOUT_SECONDS = 2.0
 WRITE_TIMEOUT_SECONDS = 10.0
-# A read waits for the quorum's disks too, and each timeout makes devices send further requests.
+# A read waits for the quorum's disks and links too, and each timeout causes further requests.
 SLOW_QUORUM_EXTRA_SECONDS = 12.0
 ATTEMPTS_PER_MEMBER = 3
 LATE_RESPONSE_SECONDS = 0.05
@@ -88,9 +88,11 @@ class EtcdClient:
         credentials: grpc.ChannelCredentials,
         query_verification: VerificationQuery,
         is_quorum_slow: Callable[[], bool] = bool,
+        has_saturated_links: Callable[[], bool] = bool,
     ) -> None:
         self.copies = CopyTracker(query_verification)
         self._is_quorum_slow = is_quorum_slow
+        self._has_saturated_links = has_saturated_links
         self._get_addresses = get_addresses
         self._credentials = credentials
         self._endpoints: dict[str, EtcdEndpoint] = {}
@@ -117,7 +119,11 @@ class EtcdClient:
         excluded: Collection[EtcdEndpoint] = (),
     ) -> list[Answer]:
         """Return the first answers of `member_count` members that are not in `excluded`."""
-        timeout_seconds = self._extend_timeout(timeout_seconds)
+        base_seconds, timeout_seconds = timeout_seconds, self._extend_timeout(timeout_seconds)
+        # On saturated links, a member that fails must still be left as early as usual.
+        hedge_share = (
+            timeout_seconds if self._is_quorum_slow() else base_seconds
+        ) / READ_TIMEOUT_SECONDS
         minimum_revision = self._highest_revision
         called: set[EtcdEndpoint] = set()
         answered: set[EtcdEndpoint] = set()
@@ -141,11 +147,15 @@ class EtcdClient:
                 answers = await collect_results(
                     start_attempts(),
                     MetadataUnavailableError,
-                    hedge_seconds=HEDGE_SECONDS * timeout_seconds / READ_TIMEOUT_SECONDS,
+                    hedge_seconds=HEDGE_SECONDS * hedge_share,
                     required_count=member_count,
                     initial_count=member_count,
                 )
         except TimeoutError:
+            if self._extend_timeout(base_seconds) > timeout_seconds:  # The cause is known by now.
+                return await self.read_members(
+                    method, request, base_seconds, member_count, excluded
+                )
             raise MetadataUnavailableError(f"no etcd quorum within {timeout_seconds} s") from None
         for endpoint in called - answered:
             self.demote_endpoint(endpoint)
@@ -252,7 +262,8 @@ class EtcdClient:
             await endpoint.channel.close()
 
     def _extend_timeout(self, seconds: float) -> float:
-        return seconds + (SLOW_QUORUM_EXTRA_SECONDS if self._is_quorum_slow() else 0)
+        is_slow = self._is_quorum_slow() or self._has_saturated_links()
+        return seconds + (SLOW_QUORUM_EXTRA_SECONDS if is_slow else 0)
 
     async def _join_probe(self) -> EtcdEndpoint:
         """Share one probe between all writes. A probe for each can keep a busy process stalled."""

@@ -66,6 +66,7 @@ class HealthReport(msgspec.Struct, frozen=True):
     sync_seconds: float
     retransmission_share: float
     stall_count: int
+    is_saturated: bool = False
     known_baseline_seconds: float | None = None
     """The shortest round trip to this node that the requesting node has ever reported."""
 
@@ -96,6 +97,9 @@ class SampleWindow:
     def is_link_full(self) -> bool:
         return self._link_load.is_full()
 
+    def is_link_saturated(self) -> bool:
+        return self._link_load.is_saturated
+
     def create_report(self, is_ready: bool) -> HealthReport:
         is_fast = max(self._get_sustained_seconds(_SUSTAINED_SAMPLE_COUNT)) <= SLOW_SECONDS
         return HealthReport(
@@ -104,6 +108,7 @@ class SampleWindow:
             statistics.fmean(sample.sync_seconds for sample in self._samples),
             self._get_retransmission_share(),
             max(sample.stall_count for sample in self._samples),
+            self._link_load.is_saturated,
         )
 
     def is_loss_suspected(

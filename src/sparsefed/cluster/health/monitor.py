@@ -53,6 +53,8 @@ _ISOLATION_SECONDS = 0.7
 _BULK_WRITE_ISOLATION_SECONDS = 1.2
 # Devices alone can fill the link of a node that is cut off, so a full link has a timeout too.
 _FULL_LINK_ISOLATION_SECONDS = 2.0
+# Bursts of devices recur with each round, and the next one would first cause timeouts again.
+_SATURATION_HOLD_SECONDS = 60.0
 # Longer than one slow write stays in the mean of a report.
 _SLOW_QUORUM_SECONDS = 3.0
 # At the usual rate, the probe alone would saturate a disk that the quorum needs.
@@ -116,6 +118,7 @@ class HealthMonitor:
                 self._detect_isolation(tasks, sample)
                 self._check_blob_quorum(tasks, sample)
                 self._detect_slow_quorum(sample, quorum)
+                self._detect_saturation()
                 reports = self._collect_reports(_RECENT_REPORT_SECONDS)
                 anomaly = self._window.find_anomaly(reports.values(), quorum)
                 self._update_state(anomaly, quorum)
@@ -245,6 +248,16 @@ class HealthMonitor:
             if now > self._node.state.slow_quorum_end_time:
                 logger.warning("quorum_needs_slow_disk")
             self._node.state.slow_quorum_end_time = now + _MAXIMUM_HOLD_SECONDS
+
+    def _detect_saturation(self) -> None:
+        """etcd's messages wait in the queues of this node's link, and in those of the voters."""
+        reports = [
+            probe.find_report(_OLDEST_REPORT_SECONDS) for probe in self._peer_probes.values()
+        ]
+        if self._window.is_link_saturated() or any(item and item.is_saturated for item in reports):
+            if not self._node.has_saturated_links():
+                logger.warning("links_saturated")
+            self._node.state.saturation_end_time = time.monotonic() + _SATURATION_HOLD_SECONDS
 
     async def _wait_for_quorum(self) -> None:
         while True:

@@ -78,6 +78,7 @@ class NodeState(ctypes.Structure):
         ("is_isolated", ctypes.c_bool),
         ("is_blob_quorum_missing", ctypes.c_bool),
         ("slow_quorum_end_time", ctypes.c_double),
+        ("saturation_end_time", ctypes.c_double),
         ("device_activity_time", ctypes.c_double),
         ("replication_end_time", ctypes.c_double),  # Any process may write this one.
         ("bulk_write_end_time", ctypes.c_double),  # Any process may write this one.
@@ -169,6 +170,10 @@ class Node:
         """Return whether every quorum of the reachable voters has recently needed a slow disk."""
         return time.monotonic() < self.state.slow_quorum_end_time and not self.state.is_isolated
 
+    def has_saturated_links(self) -> bool:
+        """Return whether the cluster's own traffic has recently filled a link to the quorum."""
+        return time.monotonic() < self.state.saturation_end_time and not self.state.is_isolated
+
     def set_isolated(self, is_isolated: bool) -> None:
         """Tell the gateways whether this node is cut off from a quorum of the voters."""
         if is_isolated != self.state.is_isolated:
@@ -235,6 +240,7 @@ class Node:
             credentials,
             partial(self._query_verification, source),
             self.is_quorum_slow,
+            self.has_saturated_links,
         )
 
     def serve(

@@ -201,6 +201,7 @@ def _create_context(node: Node, stores: Stores) -> CoordinatorContext:
         cache_directory=node.cache_directory,
         is_node_slow=lambda: node.is_slow() or bool(node.state.is_blob_quorum_missing),
         is_quorum_slow=node.is_quorum_slow,
+        has_saturated_links=node.has_saturated_links,
         merge_peers=RingMergePeers(node, stores) if isinstance(stores, ReplicatedStores) else None,
     )
 

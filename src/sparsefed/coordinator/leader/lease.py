@@ -29,6 +29,7 @@ _MAXIMUM_DELAY_SECONDS = 4.0
 # A renewal each second would take half of a slow disk's operations.
 _SLOW_QUORUM_RENEWAL_SECONDS = 10.0
 _SLOW_QUORUM_EXPIRY_SECONDS = 30.0
+_SATURATED_EXPIRY_SECONDS = 15.0
 _RETRY_SECONDS = 0.2
 # A watch reports only revisions, so a contender reads the standby's name this often.
 _READ_INTERVAL_SECONDS = 4.5
@@ -40,6 +41,8 @@ _STANDBY_TIMEOUT_SECONDS = 10.0
 # again after the second one. Otherwise a cluster of slow nodes would publish nothing.
 _SLOW_NODE_DELAY_SECONDS = 3.0
 _SLOW_NODE_TERM_SECONDS = 60.0
+# With a standby, a leader outlasts a single anomaly, which makes its node slow for about 6 s.
+_SLOW_NODE_TOLERANCE_SECONDS = 8.0
 # For this long after it has resigned, a node competes for the lease like a slow one.
 _RESIGNATION_SECONDS = 60.0
 
@@ -97,6 +100,8 @@ class LeaderLease:
             await asyncio.sleep(max(_RENEWAL_SECONDS - age_seconds, _RETRY_SECONDS))
             if self._context.is_quorum_slow() and age_seconds < _SLOW_QUORUM_RENEWAL_SECONDS:
                 continue
+            if self.standby_name and not self._context.is_node_slow():
+                release_time = max(release_time, time.monotonic() + _SLOW_NODE_TOLERANCE_SECONDS)
             is_release_due = self._context.is_node_slow() and time.monotonic() >= release_time
             with suppress(MetadataUnavailableError):
                 if is_release_due or self._is_resigning:
@@ -125,7 +130,10 @@ class LeaderLease:
             return _SLOW_QUORUM_EXPIRY_SECONDS
         gap_seconds = min(max(self._gap_seconds, default=0.0), _MAXIMUM_DELAY_SECONDS)
         extra_seconds = _LATENCY_FACTOR * min(self._latency_seconds, _MAXIMUM_DELAY_SECONDS)
-        return max(_GAP_FACTOR * gap_seconds, _EXPIRY_SECONDS) + extra_seconds
+        seconds = (
+            _SATURATED_EXPIRY_SECONDS if self._context.has_saturated_links() else _EXPIRY_SECONDS
+        )
+        return max(_GAP_FACTOR * gap_seconds, seconds) + extra_seconds
 
     async def _watch_renewals(self, watch: Watch, entry: Entry | None) -> float:
         """Return once the lease must be read again, with the time at which that was due."""

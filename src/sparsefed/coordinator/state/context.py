@@ -32,6 +32,8 @@ class CoordinatorContext:
     """Whether each write waits for a slow disk."""
     model_id: int = DEFAULT_MODEL_ID
     """Of the model that `manifest` and the stores belong to."""
+    has_saturated_links: Callable[[], bool] = bool
+    """Whether a write can stall for seconds in the network's queues."""
 
     @cached_property
     def fleet(self) -> FleetStore:
