@@ -27,7 +27,7 @@ SETTINGS = replace(HOURLY, daily_bytes=hedging.MINIMUM_DAILY_BYTES)
 @pytest.fixture(autouse=True)
 def _disable_timeouts(monkeypatch):
     """Only a hedge can then leave a silent node, and only a silent node causes one."""
-    monkeypatch.setattr("sparsefed.device.transport._SHORTEST_TIMEOUT_SECONDS", 30.0)
+    monkeypatch.setattr("sparsefed.device.transport.SHORTEST_TIMEOUT_SECONDS", 30.0)
     monkeypatch.setattr("sparsefed.device.metered_socket._CONNECT_TIMEOUT_SECONDS", 30.0)
 
 

@@ -1,7 +1,6 @@
 """A device that speaks the real protocol, but uploads generated updates and keeps no model."""
 
 import asyncio
-import itertools
 import math
 import random
 import ssl
@@ -12,7 +11,10 @@ from http import HTTPStatus
 from typing import NamedTuple
 
 from sparsefed.benchmark.connection import Connection, open_connection
-from sparsefed.device.transport import StatusError
+from sparsefed.benchmark.hedging import Attempt, race_attempts
+from sparsefed.device.routing.hedging import HedgePolicy
+from sparsefed.device.schedule import FAILOVER_COUNT
+from sparsefed.device.transport import TIMEOUT_GROWTH_FACTOR, StatusError, is_payload_deferred
 from sparsefed.protocol import framing
 from sparsefed.protocol.messages import (
     Action,
@@ -32,6 +34,7 @@ from sparsefed.protocol.messages import (
 from sparsefed.version import VERSION_CODE
 
 _CONTACT_TIMEOUT_SECONDS = 600
+_MAXIMUM_TIMEOUT_SECONDS = 30.0
 _FIRST_BACKOFF_SECONDS = 0.05
 _AGENT_FIRST_BACKOFF_SECONDS = 1.0
 _MAXIMUM_BACKOFF_SECONDS = 5.0
@@ -78,7 +81,10 @@ class ContactResult:
     boot_spread_seconds: int = 0
     """These two are from the last reply."""
     acknowledged_shell_count: int = 0
+    upload_time: float = 0.0
+    """On the monotonic clock: when the first upload would have ended, or 0."""
     acknowledgement_seconds: float = 0.0
+    """From then to the verdict."""
     check_in_seconds: float = 0.0
     """From the arrival to the first reply, without its download."""
     reason: Reason = Reason.NONE
@@ -88,6 +94,7 @@ class ContactResult:
     egress_bytes: int = 0
     """What the gateways have sent in all attempts, without TCP/IP headers."""
     retry_count: int = 0
+    hedge_count: int = 0
     download_digest: int = 0
     parts: tuple[Part, ...] = ()
     """Of the last download, which has `download_digest`."""
@@ -103,6 +110,8 @@ class Endpoints:
     """How long a node may be silent before the device tries the next one."""
     has_agent_options: bool = False
     """Whether sockets have the agent's segment and buffer sizes, and retries its backoff."""
+    daily_bytes: int = 0
+    """Decides whether a device hedges."""
 
 
 class ReplayContact:
@@ -119,19 +128,22 @@ class ReplayContact:
         self._result = ContactResult(device)
         self._pending: UpdateHeader | None = None
         self._payload = b""
-        self._start_time = self._upload_time = self._reply_time = 0.0
+        self._start_time = self._reply_time = 0.0
+        self._address_index = random.randrange(len(endpoints.addresses))
+        self._connections: list[Connection] = []
+        """Of the current attempt. The last one is in use."""
+        self._hedge_policy = HedgePolicy()
 
     async def run(self) -> ContactResult:
         """Return once the update has a verdict, or the coordinator tells the device to wait."""
-        addresses = self._endpoints.addresses
         self._start_time = self._arrival.time or time.monotonic()
         self._result.start_time = self._start_time
         if (seconds := self._start_time - time.monotonic()) > 0:
             await asyncio.sleep(seconds)
         async with asyncio.timeout(_CONTACT_TIMEOUT_SECONDS):
-            for attempt in itertools.count(random.randrange(len(addresses))):
+            while True:
                 try:
-                    if await self._exchange(addresses[attempt % len(addresses)]):
+                    if await self._exchange():
                         break
                 except StatusError as error:
                     if error.status != HTTPStatus.SERVICE_UNAVAILABLE:
@@ -139,6 +151,7 @@ class ReplayContact:
                     await self._back_off(error.retry_seconds)
                 except OSError:
                     await self._back_off(0)
+                self._address_index += 1
                 if self._result.retry_count >= self._arrival.attempt_limit and not self._pending:
                     break
         self._result.contact_seconds = time.monotonic() - self._start_time
@@ -149,22 +162,24 @@ class ReplayContact:
         pass_count = self._result.retry_count // len(self._endpoints.addresses)
         self._result.retry_count += 1
         is_agent = self._endpoints.has_agent_options
+        is_failover = self._result.retry_count <= (1 if retry_after_seconds else FAILOVER_COUNT)
+        if is_agent and is_failover and not pass_count:
+            return
         first_seconds = _AGENT_FIRST_BACKOFF_SECONDS if is_agent else _FIRST_BACKOFF_SECONDS
         delay = min(first_seconds * 2**pass_count, _MAXIMUM_BACKOFF_SECONDS)
         await asyncio.sleep(max(random.uniform(0, delay), retry_after_seconds if pass_count else 0))
 
-    async def _exchange(self, address: str) -> bool:
+    async def _exchange(self) -> bool:
         """Return False if the contact continues on another connection."""
-        endpoints = self._endpoints
-        connection = await open_connection(
-            address, endpoints.tls_context, endpoints.timeout_seconds, endpoints.has_agent_options
-        )
+        endpoints, start_time = self._endpoints, time.monotonic()
         try:
+            await self._run_hedged(self._open_connection(), self._open_connection, False)
+            self._hedge_policy.handshake_seconds = time.monotonic() - start_time
             if self._reconnects and self._pending is not None:
                 self._reconnects = False
-                reply = await self._send_request(connection, self._pending, self._payload)
+                reply = await self._send_request(self._pending, self._payload)
             else:
-                reply = await self._check_in(connection)
+                reply = await self._check_in()
             while reply.verdict is None and reply.action != Action.WAIT:
                 if reply.assignment is not None:
                     await asyncio.sleep(self._arrival.training_seconds)
@@ -172,16 +187,18 @@ class ReplayContact:
                     if self._reconnects:
                         return False
                 if self._pending is None:
-                    reply = await self._check_in(connection)
+                    reply = await self._check_in()
                 else:
-                    reply = await self._send_request(connection, self._pending, self._payload)
+                    reply = await self._send_request(self._pending, self._payload)
+            if self._pending is not None:
+                self._result.acknowledgement_seconds = self._reply_time - self._result.upload_time
             if reply.verdict == Verdict.ACKNOWLEDGED and self._pending is not None:
                 self._result.acknowledged_shell_count = self._pending.shell_count
-                self._result.acknowledgement_seconds = self._reply_time - self._upload_time
                 self._result.base_version = self._pending.base_version
         finally:
-            self._result.egress_bytes += connection.received_bytes
-            connection.close()
+            while self._connections:
+                self._result.egress_bytes += (connection := self._connections.pop()).received_bytes
+                connection.close()
         self._result.reason = reply.verdict_reason or reply.reason
         # While a version is late, the gateway names another time in the same round.
         wait_seconds = reply.next_check_in - reply.time
@@ -190,6 +207,40 @@ class ReplayContact:
             await asyncio.sleep(wait_seconds)
             return False
         return True
+
+    async def _open_connection(self) -> Connection:
+        endpoints, failure_count = self._endpoints, self._result.retry_count
+        seconds = endpoints.timeout_seconds
+        if endpoints.has_agent_options:
+            seconds *= TIMEOUT_GROWTH_FACTOR ** min(max(failure_count - 1, 0), 3)
+            seconds = min(seconds, _MAXIMUM_TIMEOUT_SECONDS)
+        address = endpoints.addresses[self._address_index % len(endpoints.addresses)]
+        connection = await open_connection(
+            address, endpoints.tls_context, seconds, endpoints.has_agent_options
+        )
+        self._connections.append(connection)
+        return connection
+
+    async def _run_hedged(
+        self, first: Attempt, create_second: Callable[[], Attempt], needs_commit: bool
+    ) -> None:
+        """Make the connection that responds first the current one."""
+        policy, daily_bytes = self._hedge_policy, self._endpoints.daily_bytes
+        has_alternative = len(self._endpoints.addresses) > 1 and not self._result.retry_count
+        if not (has_alternative and policy.can_hedge(daily_bytes, 0.0)):
+            await first
+            return
+
+        def start_hedge() -> Attempt:
+            policy.record_hedge(daily_bytes, 0.0)
+            self._result.hedge_count += 1
+            self._address_index += random.randrange(1, len(self._endpoints.addresses))
+            return create_second()
+
+        winner = await race_attempts(first, start_hedge, policy.compute_delay_seconds(needs_commit))
+        self._connections.sort(key=lambda connection: connection is winner)
+        for loser in self._connections[:-1]:
+            loser.close()
 
     def _create_update(self, base_version: int, assignment: Assignment) -> None:
         payload = self._payload = self._get_payload(assignment)
@@ -203,9 +254,10 @@ class ReplayContact:
             compute_digest(payload),
             compute_fingerprint(replace(identity, checksums=())) if identity else None,
         )
-        self._upload_time = time.monotonic() + len(payload) / self._arrival.uplink_bytes_per_second
+        upload_seconds = len(payload) / self._arrival.uplink_bytes_per_second
+        self._result.upload_time = time.monotonic() + upload_seconds
 
-    async def _check_in(self, connection: Connection) -> Reply:
+    async def _check_in(self) -> Reply:
         device = self._device
         message = CheckIn(
             sequence=device.sequence,
@@ -224,7 +276,7 @@ class ReplayContact:
                 regression_percent=_REPORTED_ERROR_PERCENT,
                 agent_version=VERSION_CODE,
             )
-        reply = await self._send_request(connection, message)
+        reply = await self._send_request(message)
         device.transfer_number = reply.transfer_number + 1
         for part in reply.parts:
             received_bytes = part.offset + part.length
@@ -241,15 +293,28 @@ class ReplayContact:
         self._result.is_current = device.shells[0].version == reply.head_version
         return reply
 
-    async def _send_request(
-        self, connection: Connection, message: CheckIn | UpdateHeader, payload: bytes = b""
-    ) -> Reply:
-        device = self._device
-        body = framing.encode_request(device.number, device.secret, message) + payload
+    async def _send_request(self, message: CheckIn | UpdateHeader, payload: bytes = b"") -> Reply:
+        device, arrival, start_time = self._device, self._arrival, time.monotonic()
+        body = framing.encode_request(device.number, device.secret, message)
+        is_deferred = self._endpoints.has_agent_options and is_payload_deferred(payload)
+        parts = (body, payload) if is_deferred else (body + payload, b"")
+        options = arrival.uplink_bytes_per_second, arrival.keeps_download
         self._result.uplink_bytes += len(payload)
-        response = await connection.post(
-            body, self._arrival.uplink_bytes_per_second, self._arrival.keeps_download
-        )
+
+        async def wait_for_gateway(connection: Connection) -> Connection:
+            await connection.wait_for_first_byte()
+            return connection
+
+        async def repeat_request() -> Connection:
+            await (connection := await self._open_connection()).send_request(*parts, *options)
+            return await wait_for_gateway(connection)
+
+        await self._connections[-1].send_request(*parts, *options)
+        if payload and self._endpoints.daily_bytes and self._connections[-1].request_count > 1:
+            first = wait_for_gateway(self._connections[-1])
+            await self._run_hedged(first, repeat_request, needs_commit=not is_deferred)
+        response = await self._connections[-1].read_response()
+        self._hedge_policy.response_seconds = response.message_time - start_time
         self._reply_time = response.message_time
         if not self._result.check_in_seconds:
             self._result.check_in_seconds = self._reply_time - self._start_time

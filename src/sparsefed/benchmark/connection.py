@@ -12,11 +12,12 @@ import struct
 import time
 from contextlib import ExitStack, suppress
 from http import HTTPStatus
-from typing import NamedTuple, cast
+from typing import Any, NamedTuple, cast
 
 import httptools
 import xxhash
 
+from sparsefed.device.metered_socket import REQUEST_AGE_FACTOR
 from sparsefed.device.transport import StatusError
 from sparsefed.protocol import framing
 
@@ -48,6 +49,8 @@ class _ResponseParser:
         self._keeps_download = keeps_download
         self._chunks: list[bytes] = []
         self.response: asyncio.Future[ReplayResponse] = asyncio.get_running_loop().create_future()
+        self.first_byte: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        """Done after an interim response or a failure too."""
         self.http_parser = httptools.HttpResponseParser(self)
         self._retry_seconds = 0
         self._start = b""
@@ -55,6 +58,10 @@ class _ResponseParser:
         self._message_time = 0.0
         self._download_bytes = 0
         self._digest = xxhash.xxh3_64()
+
+    def on_message_begin(self) -> None:
+        if not self.first_byte.done():
+            self.first_byte.set_result(None)
 
     def on_header(self, name: bytes, value: bytes) -> None:
         if name.lower() == b"retry-after":
@@ -88,6 +95,7 @@ class _ResponseParser:
             )
 
     def fail(self, error: Exception) -> None:
+        self.on_message_begin()
         if not self.response.done():
             self.response.set_exception(error)
 
@@ -98,8 +106,11 @@ class Connection(asyncio.BufferedProtocol):
         self._tls = tls_context.wrap_bio(self._incoming, self._outgoing, server_hostname=host)
         self._timeout_seconds = timeout_seconds
         self._parser: _ResponseParser | None = None
+        self._deferred_payload = b""
+        self._request_time, self._bytes_per_second = 0.0, math.inf
         self._progress_time = 0.0
         self._has_input = asyncio.Event()
+        self.request_count = 0
         self.received_bytes = 0
         """Of TLS records, those of the handshake included."""
 
@@ -111,29 +122,55 @@ class Connection(asyncio.BufferedProtocol):
             self._has_input.clear()
             await self._has_input.wait()
 
-    async def post(
-        self, body: bytes, bytes_per_second: float, keeps_download: bool
-    ) -> ReplayResponse:
-        """Raise StatusError, or OSError if the gateway fails or is silent for the timeout."""
+    async def send_request(
+        self, body: bytes, deferred_payload: bytes, bytes_per_second: float, keeps_download: bool
+    ) -> None:
+        """`read_response` sends `deferred_payload`, once the gateway has asked for it."""
         self._write_data(self._outgoing.read())  # The end of the handshake.
-        self._parser = parser = _ResponseParser(keeps_download)
-        head = b"POST / HTTP/1.1\r\nHost:s\r\nContent-Length:%d\r\n\r\n" % len(body)
-        self._tls.write(head + body)
+        self._parser = _ResponseParser(keeps_download)
+        self._deferred_payload, self._bytes_per_second = deferred_payload, bytes_per_second
+        self._request_time, self.request_count = time.monotonic(), self.request_count + 1
+        size = len(body) + len(deferred_payload)
+        head = b"POST / HTTP/1.1\r\nHost:s\r\nContent-Length:%d\r\n" % size
+        head += b"Expect:100-continue\r\n\r\n" if deferred_payload else b"\r\n"
+        await self._send_paced(head + body)
+
+    async def wait_for_first_byte(self) -> None:
+        assert self._parser is not None
+        await self._wait_for_future(self._parser.first_byte)
+        if self._parser.response.done():
+            self._parser.response.result()
+
+    async def read_response(self) -> ReplayResponse:
+        """Raise StatusError, or OSError if the gateway fails or is silent for the timeout."""
+        assert self._parser is not None
+        if self._deferred_payload:
+            await self.wait_for_first_byte()
+            await self._send_paced(self._deferred_payload)
+        await self._wait_for_future(self._parser.response)
+        return self._parser.response.result()
+
+    async def _send_paced(self, plaintext: bytes) -> None:
+        assert self._parser is not None
+        self._tls.write(plaintext)
         data, start_time = memoryview(self._outgoing.read()), time.monotonic()
-        step = len(data) if math.isinf(bytes_per_second) else _PACKET_BYTES
+        step = len(data) if math.isinf(self._bytes_per_second) else _PACKET_BYTES
         for offset in range(0, len(data), step):
-            if (delay := start_time + offset / bytes_per_second - time.monotonic()) > 0:
+            if (delay := start_time + offset / self._bytes_per_second - time.monotonic()) > 0:
                 await asyncio.sleep(delay)
-            if parser.response.done() or self._transport.is_closing():
+            if self._parser.response.done() or self._transport.is_closing():
                 break
             self._transport.write(data[offset : offset + step])
         self._progress_time = time.monotonic()
-        while not parser.response.done():
-            remaining_seconds = self._progress_time + self._timeout_seconds - time.monotonic()
-            if remaining_seconds <= 0:
-                parser.fail(TimeoutError(f"the gateway was silent for {self._timeout_seconds} s"))
-            await asyncio.wait([parser.response], timeout=remaining_seconds)
-        return parser.response.result()
+
+    async def _wait_for_future(self, future: asyncio.Future[Any]) -> None:
+        assert self._parser is not None
+        while not future.done():
+            age_seconds = self._progress_time - self._request_time
+            seconds = max(self._timeout_seconds, REQUEST_AGE_FACTOR * age_seconds)
+            if (remaining_seconds := self._progress_time + seconds - time.monotonic()) <= 0:
+                self._parser.fail(TimeoutError(f"the gateway was silent for {seconds:.3g} s"))
+            await asyncio.wait([future], timeout=remaining_seconds)
 
     def _write_data(self, data: bytes) -> None:
         if self._transport.is_closing():
@@ -141,6 +178,8 @@ class Connection(asyncio.BufferedProtocol):
         self._transport.write(data)
 
     def close(self) -> None:
+        if self._parser is not None:
+            self._parser.response.cancel()  # Nobody may be left to retrieve its error.
         self._transport.abort()  # Like the agent, it sends no closing alert.
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:

@@ -33,6 +33,7 @@ _CONTACT_FIELDS = {
     "device.next_check_in": "f8",
     "start_time": "f8",
     "check_in_seconds": "f4",
+    "upload_time": "f8",
     "acknowledgement_seconds": "f4",
     "contact_seconds": "f4",
     "acknowledged_shell_count": "u1",
@@ -42,6 +43,7 @@ _CONTACT_FIELDS = {
     "uplink_bytes": "u4",
     "downlink_bytes": "u4",
     "egress_bytes": "u4",
+    "hedge_count": "u1",
     "retry_count": "u2",
     "retry_seconds": "f4",
     "boot_spread_seconds": "u4",
@@ -145,6 +147,6 @@ def summarize_contacts(contacts: Rows) -> dict[str, float]:
         "contact_p99_seconds": float(np.percentile(contacts["contact_seconds"], 99)),
         **{
             name: int(contacts[name].sum())
-            for name in ("retry_count", "uplink_bytes", "downlink_bytes")
+            for name in ("retry_count", "hedge_count", "uplink_bytes", "downlink_bytes")
         },
     }

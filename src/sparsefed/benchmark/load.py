@@ -66,7 +66,10 @@ class Workload:
         self, timeout_seconds: float, has_agent_options: bool = False
     ) -> Endpoints:
         tls_context = create_ssl_context(self.authority_certificate)
-        return Endpoints(self.addresses, tls_context, timeout_seconds, has_agent_options)
+        daily_bytes = self.plan.daily_bytes if has_agent_options else 0
+        return Endpoints(
+            self.addresses, tls_context, timeout_seconds, has_agent_options, daily_bytes
+        )
 
 
 class LoadGenerator:

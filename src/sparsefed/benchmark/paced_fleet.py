@@ -4,6 +4,7 @@ import math
 import sys
 import time
 from collections import Counter
+from contextlib import nullcontext
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -20,6 +21,7 @@ from sparsefed.benchmark.contacts import (
 )
 from sparsefed.benchmark.device_table import DeviceTable, Numbers, Rows
 from sparsefed.benchmark.fleet import ReplayFleet
+from sparsefed.benchmark.leader_fault import LeaderFault
 from sparsefed.benchmark.load import LoadGenerator
 from sparsefed.benchmark.resources import ResourceMonitor
 from sparsefed.benchmark.sites import Sites
@@ -124,9 +126,11 @@ class FleetBenchmark:
         )
         self._samples: list[ContactResult] = []
 
-    def run_rounds(self) -> dict[str, Any]:
+    def run_rounds(self, fault: LeaderFault | None = None) -> dict[str, Any]:
         """Measure the whole rounds that fit the duration, or else the start of one round."""
         self._publish_history()
+        if fault:
+            fault.move_etcd_leadership()
         traffic, start_status = self._start_traffic()
         schedule = traffic.schedule
         round_seconds, duration_seconds = self._plan.round_seconds, self._options.duration_seconds
@@ -135,7 +139,8 @@ class FleetBenchmark:
         start_time, start_cpu_seconds = time.time(), self._monitor.sample_processes()
         end_time = schedule.origin + (round_count * round_seconds or duration_seconds)
         with self._monitor.track_peak_pss():
-            contacts = self._run_traffic(traffic, end_time, storm)
+            with fault.inject_fault(schedule, round_count) if fault else nullcontext():
+                contacts = self._run_traffic(traffic, end_time, storm)
             self._fleet.wait_until_open()
         cpu_seconds = self._monitor.measure_cpu_seconds(start_cpu_seconds)
         seconds, total_cpu_seconds = time.time() - start_time, sum(cpu_seconds.values())
@@ -167,6 +172,7 @@ class FleetBenchmark:
             "egress_bytes_per_contact": float(contacts["egress_bytes"].mean()),
             **(usage if cpu_seconds else dict.fromkeys(usage)),  # The nodes may be remote.
             **summarize_contacts(contacts),
+            **(fault.summarize_fault(contacts) if fault else {}),
             **(storm.summarize_recovery() if storm else {}),
             "unacknowledged_counts": {Reason(key).name.lower(): n for key, n in reasons.items()},
             "shed_share": shed_share,

@@ -7,22 +7,25 @@ import sys
 from collections.abc import Iterable
 from contextlib import AbstractContextManager, nullcontext
 from pathlib import Path
-from typing import Any
+from typing import Any, get_args
 
 from sparsefed.benchmark import device
 from sparsefed.benchmark.fleet import ReplayFleet, start_cluster
+from sparsefed.benchmark.leader_fault import PEAK_ROUND_SHARE, FaultKind, LeaderFault
 from sparsefed.benchmark.load import LoadGenerator, LoadOptions
 from sparsefed.benchmark.paced_fleet import FleetBenchmark, FleetOptions
 from sparsefed.benchmark.resources import ResourceMonitor
 from sparsefed.benchmark.round import RoundBenchmark, RoundFault, RoundOptions
 from sparsefed.benchmark.soak import SoakBenchmark, SoakOptions
 from sparsefed.cluster.config.cluster_config import load_config
+from sparsefed.device.transport import SHORTEST_TIMEOUT_SECONDS
 from sparsefed.errors import InputError
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.process.cores import count_usable_cores
 
 _MAXIMUM_DEFAULT_PROCESS_COUNT = 12
 _AGENT_TIMEOUT_SECONDS = 30.0
+_LATEST_FAULT_SHARE = 1.1
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -96,6 +99,9 @@ def _add_fleet_arguments(parser: argparse.ArgumentParser) -> None:
     _add_number(parser, "--contacts-per-second", None, "the mean rate (default: the planner's)")
     _add_number(parser, "--training-share", 1, "the share of --contacts-per-second that trains")
     _add_number(parser, "--storm-share", None, "the share of the devices that boots all at once")
+    parser.add_argument("--fault", choices=get_args(FaultKind), help="fail the leader's node once")
+    text = "when in its round; just above 1 is during the merge"
+    _add_number(parser, "--fault-round-share", PEAK_ROUND_SHARE, text)
     _add_attach_argument(parser, "the real clock")
 
 
@@ -178,15 +184,22 @@ def _run_fleet(arguments: argparse.Namespace) -> int:
         arguments.training_share,
         storm_share=arguments.storm_share,
     )
-    load_options = LoadOptions(arguments.process_count, timeout_seconds=_AGENT_TIMEOUT_SECONDS)
+    if arguments.fault and (arguments.attach is not None or arguments.node_count < 3):
+        raise InputError("--fault needs at least 3 nodes, without --attach")
+    if arguments.fault_round_share > _LATEST_FAULT_SHARE:
+        raise InputError(f"--fault-round-share must be at most {_LATEST_FAULT_SHARE}")
+    # Without a fault, a timeout would only show that the load generator itself is late.
+    timeout_seconds = SHORTEST_TIMEOUT_SECONDS if arguments.fault else _AGENT_TIMEOUT_SECONDS
+    load_options = LoadOptions(arguments.process_count, timeout_seconds=timeout_seconds)
     with (
         _open_cluster(arguments, is_simulated=False) as cluster,
         LoadGenerator(load_options) as load,
     ):
-        benchmark = FleetBenchmark(
-            ReplayFleet(cluster.config), load, options, ResourceMonitor(cluster)
-        )
-        return _print_results([benchmark.run_rounds()], arguments.json)
+        monitor, fault = ResourceMonitor(cluster), None
+        if arguments.fault:
+            fault = LeaderFault(cluster, monitor, arguments.fault, arguments.fault_round_share)
+        benchmark = FleetBenchmark(ReplayFleet(cluster.config), load, options, monitor)
+        return _print_results([benchmark.run_rounds(fault)], arguments.json)
 
 
 def _run_soak(arguments: argparse.Namespace) -> int:

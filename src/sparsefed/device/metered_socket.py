@@ -47,7 +47,7 @@ _POLL_SECONDS = 0.1
 _CONNECT_TIMEOUT_SECONDS = 5.0
 # A request may be silent for this multiple of its age. A retry would take about as long again, and
 # a gateway's interim responses come whenever the age has doubled.
-_REQUEST_AGE_FACTOR = 1.5
+REQUEST_AGE_FACTOR = 1.5
 _RETRANSMISSION_TIMEOUT_COUNT = 3
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 _TCP_ESTABLISHED, _TCP_FIN_WAIT2, _TCP_CLOSE, _TCP_CLOSE_WAIT, _TCP_LAST_ACK = 1, 5, 7, 8, 9
@@ -469,7 +469,7 @@ class MeteredSocket:
         seconds = max(
             self.timeouts.minimum_seconds,
             _RETRANSMISSION_TIMEOUT_COUNT * _bound_round_trip_seconds(counters),
-            _REQUEST_AGE_FACTOR * (self._host.get_uptime() - self._request_uptime),
+            REQUEST_AGE_FACTOR * (self._host.get_uptime() - self._request_uptime),
         )
         return min(seconds, self.timeouts.maximum_seconds)
 

@@ -18,7 +18,7 @@ _DEFAULT_ROUND_SECONDS = 60.0
 _FIRST_BACKOFF_SECONDS = 1.0
 # Retries in the same round, after which a device returns only at its time in a later round.
 QUICK_RETRY_COUNT = 3
-_FAILOVER_COUNT = 2
+FAILOVER_COUNT = 2
 # An isolated node, or another one, usually has a quorum within seconds. These retries precede the
 # backoff, and together cost at most 2% of the daily budget.
 _ISOLATION_RETRY_COUNT = 8
@@ -161,7 +161,7 @@ class ContactSchedule:
         self._failure_count += 1
         exponent = min(self._failure_count - 1, _MAXIMUM_EXPONENT)
         retry = now + max(_FIRST_BACKOFF_SECONDS * 2**exponent, minimum_seconds) * jitter
-        if is_failover and self._failure_count <= _FAILOVER_COUNT:
+        if is_failover and self._failure_count <= FAILOVER_COUNT:
             retry = now
         if deadline <= retry < self._regular_contact:
             # It is too late to send the update again, and its verdict can wait.

@@ -39,10 +39,10 @@ _HANDSHAKE_RESPONSE_BYTES = 700
 _CHECK_IN_PAYLOAD_BYTES = 1_400
 # Deferring a payload costs about 250 wire bytes, which a small model's budget cannot spare.
 _MINIMUM_DEFERRED_BYTES = 8_192
-_SHORTEST_TIMEOUT_SECONDS = FIRST_INTERIM_SECONDS + 0.5
+SHORTEST_TIMEOUT_SECONDS = FIRST_INTERIM_SECONDS + 0.5
 # The kernel measures only the link to the proxy, which hides a slow link behind it.
 _SHORTEST_PROXY_TIMEOUT_SECONDS = 5.0
-_TIMEOUT_GROWTH_FACTOR = 4
+TIMEOUT_GROWTH_FACTOR = 4
 _MAXIMUM_TIMEOUT_GROWTH_COUNT = 3
 # A cluster with this many further addresses can serve while a second node is dead too.
 _SPARE_ADDRESS_COUNT = 3
@@ -108,6 +108,11 @@ def create_ssl_context(authority_certificate: str) -> ssl.SSLContext:
         raise InputError(f"invalid authority_certificate: {error}") from error
     context.server_name = get_server_name(get_authority_generation(authority_certificate))
     return context
+
+
+def is_payload_deferred(payload: bytes) -> bool:
+    """Return whether `payload` is sent only after an interim response."""
+    return len(payload) >= _MINIMUM_DEFERRED_BYTES
 
 
 def _bound_ciphertext_bytes(size: int) -> int:
@@ -176,7 +181,7 @@ class Transport:
         self._create_socket = create_socket
         self._get_header = get_header
         self._proxy = proxy
-        shortest_seconds = _SHORTEST_PROXY_TIMEOUT_SECONDS if proxy else _SHORTEST_TIMEOUT_SECONDS
+        shortest_seconds = _SHORTEST_PROXY_TIMEOUT_SECONDS if proxy else SHORTEST_TIMEOUT_SECONDS
         self._timeouts = self._initial_timeouts = Timeouts(shortest_seconds, timeout_seconds)
         self._spare_address_count = 0
         """From a first failure until the next connection: the addresses that remain."""
@@ -362,7 +367,7 @@ class Transport:
         A large `payload` waits for an interim response, so that a failed node does not get it.
         An upload is idempotent, so it may also be sent to a second gateway.
         """
-        is_deferred, start = len(payload) >= _MINIMUM_DEFERRED_BYTES, self._host.get_uptime()
+        is_deferred, start = is_payload_deferred(payload), self._host.get_uptime()
         size = len(message) + len(payload)
         head = b"POST / HTTP/1.1\r\nHost:s\r\nContent-Length:%d\r\n%b" % (size, self._get_header())
         head += b"Expect:100-continue\r\n\r\n" if is_deferred else b"\r\n"
@@ -415,7 +420,7 @@ class Transport:
         if metered_socket is not None:
             # One silent node among several is no sign of a slow link.
             if error is None or (isinstance(error, TimeoutError) and not self._spare_address_count):
-                self._scale_timeout(_TIMEOUT_GROWTH_FACTOR if error else 1 / 2)
+                self._scale_timeout(TIMEOUT_GROWTH_FACTOR if error else 1 / 2)
             metered_socket.close(error)
 
     def fail_over(self, error: Exception, uptime: float) -> bool:
@@ -443,7 +448,7 @@ class Transport:
         """
         self.router.resume_failover(failure_count)
         for _ in range(min(failure_count - 1, _MAXIMUM_TIMEOUT_GROWTH_COUNT)):
-            self._scale_timeout(_TIMEOUT_GROWTH_FACTOR)
+            self._scale_timeout(TIMEOUT_GROWTH_FACTOR)
 
     def _scale_timeout(self, factor: float) -> None:
         shortest_seconds, longest_seconds = self._initial_timeouts
