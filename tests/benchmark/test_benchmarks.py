@@ -166,6 +166,24 @@ def test_fleet_publishes_verified_versions_on_the_real_clock(capsys):
     assert result["egress_bytes_per_contact"] > result["downlink_bytes"] / result["contact_count"]
 
 
+def test_fleet_is_correct_while_its_leader_is_paused(capsys, monkeypatch):
+    monkeypatch.setattr("sparsefed.benchmark.leader_fault._WINDOW_SECONDS", 4.0)
+    options = "--device-count 300 --duration-seconds 12 --contacts-per-second 20 --node-count 3"
+    main(["bench", "fleet", "--fault", "pause-leader", *options.split(), *SMALL_CLUSTER.split()])
+    result = json.loads(capsys.readouterr().out)
+    assert result["is_correct"]
+    assert {"fault_p99_seconds", "fault_publication_delay_seconds"} <= result.keys()
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [("--node-count 1", "at least 3 nodes"), ("--fault-round-share 2", "at most 1.1")],
+)
+def test_fleet_refuses_an_impossible_fault(capsys, options, message):
+    assert main(["bench", "fleet", "--fault", "kill-leader", *options.split()]) != 0
+    assert message in capsys.readouterr().err
+
+
 def test_fleet_with_a_training_share_and_a_storm_mostly_downloads(capsys, monkeypatch):
     monkeypatch.setattr(storm, "_BOOT_SECONDS", 0.1)
     options = "--device-count 900 --node-count 1 --duration-seconds 6 --contacts-per-second 40"

@@ -43,7 +43,7 @@ def add_nodes(device, host="127.0.0.1"):
 
 def run_until_trained(device, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(hedging, "_PROMPT_SECONDS", 60.0)
+        patch.setattr(hedging, "_MINIMUM_DELAY_SECONDS", 60.0)
         while device.agent.updates.pending is None:
             device.run_step()
 
@@ -54,11 +54,9 @@ def run_until_acknowledged(device, count=1):
         assert device.observer.failures == []
 
 
-@pytest.mark.parametrize("stage", ["handshake", "upload", "deferred_upload"])
+@pytest.mark.parametrize("stage", ["handshake", "upload"])
 def test_hedge_leaves_a_paused_node(start_fleet, monkeypatch, stage):
     coordinator, [device] = start_fleet(SETTINGS)
-    if stage == "deferred_upload":
-        monkeypatch.setattr("sparsefed.device.transport._MINIMUM_DEFERRED_BYTES", 1)
     with add_nodes(device) as nodes:
         if stage != "handshake":
             run_until_trained(device, monkeypatch)

@@ -173,7 +173,7 @@ class ReplayContact:
         """Return False if the contact continues on another connection."""
         endpoints, start_time = self._endpoints, time.monotonic()
         try:
-            await self._run_hedged(self._open_connection(), self._open_connection, False)
+            await self._run_hedged(self._open_connection(), self._open_connection)
             self._hedge_policy.handshake_seconds = time.monotonic() - start_time
             if self._reconnects and self._pending is not None:
                 self._reconnects = False
@@ -221,13 +221,14 @@ class ReplayContact:
         self._connections.append(connection)
         return connection
 
-    async def _run_hedged(
-        self, first: Attempt, create_second: Callable[[], Attempt], needs_commit: bool
-    ) -> None:
+    def _can_hedge(self) -> bool:
+        has_alternative = len(self._endpoints.addresses) > 1 and not self._result.retry_count
+        return has_alternative and self._hedge_policy.can_hedge(self._endpoints.daily_bytes, 0.0)
+
+    async def _run_hedged(self, first: Attempt, create_second: Callable[[], Attempt]) -> None:
         """Make the connection that responds first the current one."""
         policy, daily_bytes = self._hedge_policy, self._endpoints.daily_bytes
-        has_alternative = len(self._endpoints.addresses) > 1 and not self._result.retry_count
-        if not (has_alternative and policy.can_hedge(daily_bytes, 0.0)):
+        if not self._can_hedge():
             await first
             return
 
@@ -237,7 +238,7 @@ class ReplayContact:
             self._address_index += random.randrange(1, len(self._endpoints.addresses))
             return create_second()
 
-        winner = await race_attempts(first, start_hedge, policy.compute_delay_seconds(needs_commit))
+        winner = await race_attempts(first, start_hedge, policy.compute_delay_seconds())
         self._connections.sort(key=lambda connection: connection is winner)
         for loser in self._connections[:-1]:
             loser.close()
@@ -294,9 +295,12 @@ class ReplayContact:
         return reply
 
     async def _send_request(self, message: CheckIn | UpdateHeader, payload: bytes = b"") -> Reply:
-        device, arrival, start_time = self._device, self._arrival, time.monotonic()
+        device, arrival = self._device, self._arrival
         body = framing.encode_request(device.number, device.secret, message)
-        is_deferred = self._endpoints.has_agent_options and is_payload_deferred(payload)
+        is_hedged = bool(payload and self._connections[-1].request_count) and self._can_hedge()
+        is_deferred = is_hedged or (
+            self._endpoints.has_agent_options and is_payload_deferred(payload)
+        )
         parts = (body, payload) if is_deferred else (body + payload, b"")
         options = arrival.uplink_bytes_per_second, arrival.keeps_download
         self._result.uplink_bytes += len(payload)
@@ -310,11 +314,9 @@ class ReplayContact:
             return await wait_for_gateway(connection)
 
         await self._connections[-1].send_request(*parts, *options)
-        if payload and self._endpoints.daily_bytes and self._connections[-1].request_count > 1:
-            first = wait_for_gateway(self._connections[-1])
-            await self._run_hedged(first, repeat_request, needs_commit=not is_deferred)
+        if is_hedged:
+            await self._run_hedged(wait_for_gateway(self._connections[-1]), repeat_request)
         response = await self._connections[-1].read_response()
-        self._hedge_policy.response_seconds = response.message_time - start_time
         self._reply_time = response.message_time
         if not self._result.check_in_seconds:
             self._result.check_in_seconds = self._reply_time - self._start_time

@@ -251,7 +251,7 @@ class Transport:
         self._has_response = False
         open_connection = partial(self._open_connection, wire_bytes)
         with suppress(_HedgeAnsweredError):
-            open_connection(self._create_hedge(open_connection, needs_commit=False))
+            open_connection(self._create_hedge(open_connection))
         self._hedge_policy.handshake_seconds = host.get_uptime() - start
 
     def _open_connection(self, wire_bytes: int, hedge: Hedge | None = None) -> None:
@@ -300,14 +300,14 @@ class Transport:
         self._socket.widen_window()
         self._socket.timeouts, self._socket.hedge = self._timeouts, None
 
-    def _create_hedge(self, repeat_wait: Callable[[], None], needs_commit: bool) -> Hedge | None:
+    def _create_hedge(self, repeat_wait: Callable[[], None]) -> Hedge | None:
         """After a failure, the timeouts and the backoff decide instead."""
         uptime, policy, router = self._host.get_uptime(), self._hedge_policy, self.router
         if not self._is_hedging or router.failure_count or router.count_alternatives(uptime) < 2:
             return None
         if not policy.can_hedge(self._meter.daily_bytes, uptime):
             return None
-        return Hedge(policy.compute_delay_seconds(needs_commit), partial(self._race, repeat_wait))
+        return Hedge(policy.compute_delay_seconds(), partial(self._race, repeat_wait))
 
     def _race(self, repeat_wait: Callable[[], None]) -> None:
         """Call `repeat_wait` for another gateway, until it returns or the current one answers.
@@ -365,29 +365,31 @@ class Transport:
         """Send a request and return its response, of which the caller must read the whole body.
 
         A large `payload` waits for an interim response, so that a failed node does not get it.
-        An upload is idempotent, so it may also be sent to a second gateway.
+        So does any payload whose request can be hedged.
         """
-        is_deferred, start = is_payload_deferred(payload), self._host.get_uptime()
         size = len(message) + len(payload)
         head = b"POST / HTTP/1.1\r\nHost:s\r\nContent-Length:%d\r\n%b" % (size, self._get_header())
-        head += b"Expect:100-continue\r\n\r\n" if is_deferred else b"\r\n"
 
         def send_request(hedge: Hedge | None = None) -> None:
             assert self._socket is not None
             assert self._stream is not None
             self._socket.start_request()
-            self._stream.write(head + message + (b"" if is_deferred else payload), response_bytes)
-            if hedge or self._check_original:
-                self._socket.wait_for_response(hedge)
+            if is_deferred:
+                self._stream.write(head + b"Expect:100-continue\r\n\r\n" + message, response_bytes)
+                if hedge or self._check_original:
+                    self._socket.wait_for_response(hedge)
+            else:
+                self._stream.write(head + b"\r\n" + message + payload, response_bytes)
 
         def repeat_request() -> None:
             segment_bytes = compute_segment_bytes(self._meter.daily_bytes)
             self._open_connection(CHECK_IN_WIRE_BYTES + estimate_wire_bytes(size, segment_bytes))
             send_request()
 
-        is_hedged = bool(payload) and self._has_response
+        hedge = self._create_hedge(repeat_request) if payload and self._has_response else None
+        is_deferred = hedge is not None or is_payload_deferred(payload)
         with suppress(_HedgeAnsweredError):
-            send_request(self._create_hedge(repeat_request, not is_deferred) if is_hedged else None)
+            send_request(hedge)
         metered_socket, stream = self._socket, self._stream
         assert metered_socket is not None
         assert stream is not None
@@ -401,7 +403,6 @@ class Transport:
                 metered_socket.skip_interim_response(_bound_ciphertext_bytes(head_bytes))
 
         response = Response(stream.read, handle_interim)
-        self._hedge_policy.response_seconds = self._host.get_uptime() - start
         self._has_response = True
         metered_socket.limit_response(_bound_ciphertext_bytes(response.total_bytes))
         if response.status != HTTPStatus.OK:
