@@ -1,10 +1,11 @@
 """Kills or pauses the leader's node once during `bench fleet`, and measures the effects."""
 
 import asyncio
+import sys
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import aclosing, contextmanager
+from contextlib import aclosing, contextmanager, suppress
 from typing import Literal
 
 import numpy as np
@@ -17,6 +18,7 @@ from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.errors import InputError
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.operations.client import OperatorClient
+from sparsefed.storage.metadata import MetadataUnavailableError
 
 FaultKind = Literal["kill-leader", "pause-leader"]
 
@@ -26,7 +28,7 @@ PEAK_ROUND_SHARE = 0.25
 _WINDOW_SECONDS = 10.0
 _PREPARATION_SECONDS = 3.0
 _POLL_SECONDS = 0.05
-_TRANSFER_TIMEOUT_SECONDS = 5.0
+_TRANSFER_TIMEOUT_SECONDS, _TRANSFER_ATTEMPT_COUNT = 5.0, 3
 
 
 class LeaderFault:
@@ -42,6 +44,13 @@ class LeaderFault:
 
     def move_etcd_leadership(self) -> None:
         """Give it to the node that has the lease."""
+        for _ in range(_TRANSFER_ATTEMPT_COUNT):
+            with suppress(MetadataUnavailableError):
+                return self._transfer_etcd_leadership()
+        print("etcd's leadership did not move, so the fault may be a milder one", file=sys.stderr)
+        return None
+
+    def _transfer_etcd_leadership(self) -> None:
         cluster = self._cluster
         with cluster.create_operator_client() as client:
             target = cluster.config.get_node(_wait_for_leader(client))

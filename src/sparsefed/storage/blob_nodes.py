@@ -10,6 +10,8 @@ from sparsefed.storage.blobs import BlobData, BlobUnavailableError, is_intact
 
 BASE_TIMEOUT_SECONDS = 5.0
 MINIMUM_BYTES_PER_SECOND = 2_000_000
+# A failed write is sent again, which only adds to the load of a full link.
+SATURATED_EXTRA_SECONDS = 20.0
 
 
 class BlobNode(Protocol):
@@ -69,7 +71,10 @@ class LocalBlobNode:
 class RemoteBlobNode:
     """The disk of the node at `address`."""
 
-    def __init__(self, client: BlobClient, address: Address) -> None:
+    def __init__(
+        self, client: BlobClient, address: Address, has_saturated_links: Callable[[], bool] = bool
+    ) -> None:
+        self._has_saturated_links = has_saturated_links
         self._client = client
         self._address = address
 
@@ -84,6 +89,7 @@ class RemoteBlobNode:
 
     async def _request(self, frame: Frame, size: int) -> BlobData:
         timeout_seconds = BASE_TIMEOUT_SECONDS + size / MINIMUM_BYTES_PER_SECOND
+        timeout_seconds += SATURATED_EXTRA_SECONDS if self._has_saturated_links() else 0
         # Several transfers can share a link, so one that advances may be below the minimum rate.
         return await self._client.request(
             self._address, frame, timeout_seconds, extends_timeout=True

@@ -84,7 +84,7 @@ def _create_replicated_stores(node: Node, blob_client: BlobClient) -> Replicated
         nodes: dict[str, BlobNode] = {
             member.name: local_blobs
             if member.name == node.name
-            else RemoteBlobNode(blob_client, member.blob_address)
+            else RemoteBlobNode(blob_client, member.blob_address, node.has_saturated_links)
             for member in membership.nodes
         }
         voter_names = frozenset(member.name for member in membership.voters)
