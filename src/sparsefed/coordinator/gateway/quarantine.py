@@ -5,13 +5,16 @@ later selections, so every acknowledged update is still applied.
 """
 
 import math
+from typing import TYPE_CHECKING
 
 import structlog
 from msgspec.structs import replace
 
-from sparsefed.aggregation.screening import UpdateScreen
 from sparsefed.coordinator.devices.records import DeviceRecord, Quarantine, Screening
 from sparsefed.coordinator.gateway.decision import RequestContext
+
+if TYPE_CHECKING:  # The operator's commands import this module, and must not load Numba.
+    from sparsefed.aggregation.screening import UpdateScreen
 
 OPERATOR_CAUSE = "operator"
 QUARANTINE_SCORE = 3
@@ -41,7 +44,7 @@ def count_turn(record: DeviceRecord) -> DeviceRecord:
 
 def screen_update(
     context: RequestContext,
-    screen: UpdateScreen,
+    screen: "UpdateScreen",
     record: DeviceRecord,
     payload: bytes,
     norm_share: float,
