@@ -50,8 +50,8 @@ PROBATION_SECONDS = 10.0
 STOP_TIMEOUT_SECONDS = 10.0
 # A stop record needs a pass over etcd's log, which takes 12 s if it is full of lease renewals.
 MEMBER_STOP_TIMEOUT_SECONDS = 50.0
-# A gateway serves hundreds of contacts a second. More processes only make the batches smaller.
-MAXIMUM_DEFAULT_GATEWAY_COUNT = 2
+# A gateway costs memory even while the earlier ones leave it no connections.
+MAXIMUM_DEFAULT_GATEWAY_COUNT = 4
 # With Python's default of 700, the objects of the requests in progress are traversed many times.
 GARBAGE_COLLECTION_THRESHOLD = 20_000
 

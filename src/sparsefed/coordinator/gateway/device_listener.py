@@ -46,7 +46,7 @@ _CAPACITY_POLL_SECONDS = 0.005
 _EVENTS_PER_POLL = 512
 _STANDBY_PAUSE_SECONDS = 0.1
 # Further connections are left to the other gateways, unless many wait in the kernel's queue.
-_SHORT_QUEUE_SIZE = 32
+_SHORT_QUEUE_SIZE = 64
 _LONG_KERNEL_QUEUE_SIZE = 512
 _QUEUE_SIZES = struct.Struct("24xII")  # Of a listening socket's TCP_INFO: current and maximum.
 _MINIMUM_SWEEP_SECONDS = 0.05

@@ -10,8 +10,8 @@ import time
 import numpy as np
 from numpy.typing import NDArray
 
-_BUSY_CORE_SHARE = 0.5
-_SAMPLE_SECONDS = 0.5
+_BUSY_CORE_SHARE = 0.75
+_SAMPLE_SECONDS = 0.25
 # Sharing the load lowers each gateway's share, which must not end the sharing within a burst.
 _BUSY_SECONDS = 10.0
 
