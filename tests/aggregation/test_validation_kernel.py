@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from sparsefed.aggregation.validation_kernel import (
+from sparsefed.aggregation.validation import (
     compile_validation,
     compute_update_norm,
     decode_prefix,

@@ -11,7 +11,7 @@ from typing import Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.aggregation.validation_kernel import decode_prefix
+from sparsefed.aggregation.validation import decode_prefix
 
 # Only this prefix of the narrowest slice is decoded, which bounds the cost for any model.
 _MAXIMUM_INDEX_COUNT = 1 << 17

@@ -3,60 +3,22 @@
 The kernel only accepts. The codec judges every other payload, so it alone defines the errors.
 """
 
-import math
-from typing import Any, cast
+from typing import Any
 
 import numba
 import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.aggregation.intrinsics import count_byte_ones
-from sparsefed.compression import codec
-from sparsefed.compression.blocks import BLOCK_SIZE, FORMAT_VERSION, MAXIMUM_MAGNITUDE, parse_blocks
+from sparsefed.compression.blocks import BLOCK_SIZE, FORMAT_VERSION, MAXIMUM_MAGNITUDE
 from sparsefed.compression.rice import PARAMETER_LIMIT
 
-# The updates of a smaller model do not repay the seconds that compiling adds to a node's start.
-_MINIMUM_PARAMETER_COUNT = 1 << 20
 _MAXIMUM_VARINT_BITS = 35
-_NOT_ACCEPTED = -1
-
-
-def compile_validation(parameter_count: int) -> None:
-    """Make the functions below use the kernels, in this process and in those that it forks."""
-    if parameter_count >= _MINIMUM_PARAMETER_COUNT:
-        _sum_squares(data := np.frombuffer(b"", np.uint8), 0)
-        _decode_ternary_prefix(data, np.empty(0, np.int64), np.empty(0, np.float32))
-
-
-def compute_update_norm(payload: bytes, size: int) -> float:
-    """Return the norm of an update to a vector of `size` elements, or raise CodecError."""
-    if cast(Any, _sum_squares).signatures:
-        square_sum = _sum_squares(np.frombuffer(payload, np.uint8), size)
-        if square_sum != _NOT_ACCEPTED:
-            return math.sqrt(square_sum)
-    return codec.inspect_update(payload, size).norm
-
-
-def decode_prefix(payload: bytes, size: int) -> tuple[NDArray[np.int64], NDArray[np.float32]]:
-    """Return the indices below `size` and their values. `compute_update_norm` has accepted them."""
-    data = np.frombuffer(payload, np.uint8)
-    if cast(Any, _decode_ternary_prefix).signatures:
-        indices, values = np.empty(size, np.int64), np.empty(size, np.float32)
-        if (count := _decode_ternary_prefix(data, indices, values)) != _NOT_ACCEPTED:
-            return indices[:count], values[:count]
-    index_parts, value_parts = [np.zeros(0, np.int64)], [np.zeros(0, np.int64)]
-    for block in parse_blocks(payload):
-        if block.start >= size:
-            break
-        block_indices, block_values = block.decode(data, np.iinfo(np.int64).max)
-        count = int(np.searchsorted(block_indices, size))
-        index_parts.append(block_indices[:count])
-        value_parts.append(block_values[:count])
-    return np.concatenate(index_parts), np.concatenate(value_parts, dtype=np.float32)
+NOT_ACCEPTED = -1
 
 
 @numba.njit()
-def _decode_ternary_prefix(
+def decode_ternary_prefix(
     data: NDArray[np.uint8], indices: NDArray[np.int64], values: NDArray[np.float32]
 ) -> int:
     """Fill the arrays with the values whose indices are below their length. Return the count."""
@@ -64,8 +26,8 @@ def _decode_ternary_prefix(
     header: NDArray[Any] = np.empty(6, np.int64)
     while offset < len(data):
         offset = _read_header(data, offset, header)
-        if offset == _NOT_ACCEPTED or header[4] > 0:
-            return _NOT_ACCEPTED
+        if offset == NOT_ACCEPTED or header[4] > 0:
+            return NOT_ACCEPTED
         index, count, parameter = header[1] - 1, header[2], header[5] % PARAMETER_LIMIT
         plane_length = (count + 7) >> 3
         position = 8 * (offset + parameter * plane_length)
@@ -89,7 +51,7 @@ def _decode_ternary_prefix(
 
 
 @numba.njit()
-def _sum_squares(data: NDArray[np.uint8], size: int) -> float:
+def sum_squares(data: NDArray[np.uint8], size: int) -> float:
     offset = previous_stop = 0
     square_sum = 0.0
     header: NDArray[Any] = np.empty(6, np.int64)
@@ -100,19 +62,19 @@ def _sum_squares(data: NDArray[np.uint8], size: int) -> float:
         plane_length = (count + 7) // 8
         stop_offset = offset + (parameter + 1) * plane_length + unary_length
         if (
-            offset == _NOT_ACCEPTED
+            offset == NOT_ACCEPTED
             or stop_offset > len(data)
             or format_version != FORMAT_VERSION
             or excess_count > 0
             or unary_length == 0
             or not (0 < count <= BLOCK_SIZE and 0 < magnitude <= MAXIMUM_MAGNITUDE)
         ):
-            return _NOT_ACCEPTED
+            return NOT_ACCEPTED
         gap_sum = _sum_rice_values(data, offset, count, parameter, unary_length)
         stop = start + count + gap_sum
         is_in_one_range = start // BLOCK_SIZE == (stop - 1) // BLOCK_SIZE
         if gap_sum < 0 or start < previous_stop or stop > size or not is_in_one_range:
-            return _NOT_ACCEPTED
+            return NOT_ACCEPTED
         offset, previous_stop = stop_offset, stop
         square_sum += count * float(magnitude * magnitude)
     return square_sum
@@ -129,7 +91,7 @@ def _read_header(data: NDArray[np.uint8], offset: int, fields: NDArray[np.int64]
         if byte < 0x80:
             fields[index] = value
             index, shift, value = index + 1, 0, 0
-    return offset if index == len(fields) else _NOT_ACCEPTED
+    return offset if index == len(fields) else NOT_ACCEPTED
 
 
 @numba.njit()
@@ -142,10 +104,10 @@ def _sum_rice_values(
         total += _count_ones(data, offset, plane_length) << plane
         offset += plane_length
         if count % 8 and data[offset - 1] >> (count % 8):
-            return _NOT_ACCEPTED
+            return NOT_ACCEPTED
     last_byte, bit_count = int(data[offset + unary_length - 1]), 8 * (unary_length - 1)
     if last_byte == 0 or _count_ones(data, offset, unary_length) != count:
-        return _NOT_ACCEPTED
+        return NOT_ACCEPTED
     for bit in range(8):
         bit_count += last_byte >> bit > 0
     # A larger quotient cannot be valid, and its shift could overflow.

@@ -24,7 +24,7 @@ from typing import Any, cast
 import structlog
 import uvloop
 
-from sparsefed.aggregation.validation_kernel import compile_validation
+from sparsefed.aggregation.validation import compile_validation
 from sparsefed.cluster.node.life_cycle import RUNNING_PHASES, Event, Phase
 from sparsefed.cluster.node.runtime import FatalNodeError, Node
 from sparsefed.cluster.services.coordinator_services import run_controller, run_gateway

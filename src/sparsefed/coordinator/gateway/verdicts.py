@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from sparsefed.aggregation.screening import UpdateScreen
-from sparsefed.aggregation.validation_kernel import compute_update_norm
+from sparsefed.aggregation.validation import compute_update_norm
 from sparsefed.compression.codec import CodecError
 from sparsefed.coordinator.devices.records import DeviceRecord, Receipt
 from sparsefed.coordinator.gateway import ledger
