@@ -1,6 +1,7 @@
 """Each source reaches an agent through reboots, kills, clock steps, gaps and partial lines."""
 
 import json
+import math
 import os
 
 import numpy as np
@@ -9,6 +10,8 @@ from hypothesis import HealthCheck, example, given, settings
 from hypothesis import strategies as st
 
 from sparsefed.protocol.faults import DeviceFault
+from sparsefed.samples import interfaces
+from sparsefed.samples.interfaces import InterfaceSource
 from sparsefed.samples.json_lines import SampleFile, SampleStream
 from sparsefed.samples.row_log import RowLog
 from sparsefed.telemetry.tables import MAXIMUM_LINE_LENGTH
@@ -180,8 +183,74 @@ class SampleStreamDevice(SampleFileDevice):
         os.write(self.descriptors[1], text.encode())
 
 
+class InterfaceDevice(SampleFileDevice):
+    """Its file has the kernel's counters, which the agent reads 5 times in a row while it runs."""
+
+    is_replayable, byte_count, sample_uptime, sample_time = False, 0, 0, 0
+
+    def __init__(self, directory, monkeypatch):
+        self.boot_id_path = directory / "boot_id"
+        monkeypatch.setattr(interfaces, "_BOOT_ID_PATH", self.boot_id_path)
+        monkeypatch.setattr(interfaces, "_COUNTER_PATH", directory / "telemetry.csv")
+        monkeypatch.setattr(interfaces, "INTERFACE_COLUMNS", ("load", "a", "b", "c"))
+        super().__init__(directory)
+
+    def open_source(self):
+        self.boot_id_path.write_text(f"boot-{self.boot_number}")
+        source = InterfaceSource(["lo"], INTERVAL, self, self.path.parent)
+        read_samples, self.is_sample_due = source.read_samples, False
+        source.read_samples = lambda: read_samples() if self.is_sample_due else []
+        return source
+
+    def get_uptime(self):
+        return self.sample_uptime
+
+    def get_wall_time(self):
+        return self.sample_time
+
+    def empty_file(self):
+        self.byte_count = 0
+
+    def add_row(self, is_killed=False):
+        self.skip_rows(1)
+        load, timestamp = 20 + len(self.expected_rows) % 7, self.time + self.clock_error
+        if timestamp >= PLAUSIBLE_TIME:
+            self.label_offset = timestamp - self.boot_seconds
+        elif self.labeled_boot != self.boot_number:
+            self.label_offset = self.last_label + INTERVAL
+        self.labeled_boot, self.last_label = self.boot_number, self.boot_seconds + self.label_offset
+        self.expected_rows.append((self.last_label, load))
+        for seconds in range(0, INTERVAL, 60):
+            uptime = self.boot_seconds + seconds + 60
+            self.byte_count += load * 125_000 * max(uptime - self.sample_uptime, 0)
+            self.path.write_text(f"lo: {'0 ' * 8}{self.byte_count}\n")
+            self.sample_uptime, self.sample_time = uptime, timestamp + seconds
+            self.is_sample_due = True
+            self.poll()
+            if is_killed and seconds == 60:
+                self.restart("kill")
+
+    def add_rows(self, row_count):
+        for _ in range(min(row_count, 20)):
+            self.add_row()
+        self.check_origins()
+
+    def add_split_row(self, is_killed):
+        self.add_row(is_killed)
+
+    def add_rows_while_stopped(self, cause):
+        self.skip_rows(3)
+        self.restart(cause)
+
+    def rotate(self, _is_unread):
+        """The counters are reset."""
+        self.byte_count, self.sample_uptime = 0, math.inf
+        self.add_rows(1)
+
+
 @pytest.mark.parametrize(
-    "device_type", [CsvDevice, SampleFileDevice, AveragingDevice, SampleStreamDevice]
+    "device_type",
+    [CsvDevice, SampleFileDevice, AveragingDevice, SampleStreamDevice, InterfaceDevice],
 )
 @settings(max_examples=15, deadline=None, derandomize=True, suppress_health_check=list(HealthCheck))
 @given(events=st.lists(EVENTS, min_size=4, max_size=10))
@@ -192,8 +261,9 @@ class SampleStreamDevice(SampleFileDevice):
 @example(events=[("reboot", "set_clock"), ("step_clock", -12), ("add_rows", 15)])
 @example(events=[("add_rows", 2), ("step_clock", -12), ("add_rows_while_stopped", "kill")])
 @example(events=[("add_rows", 2), ("step_clock", -1), ("rotate", True), ("restart", "power_loss")])
-def test_each_row_is_stored_and_forecast_once(tmp_path_factory, device_type, events):
-    device = device_type(tmp_path_factory.mktemp("device"))
+def test_each_row_is_stored_and_forecast_once(tmp_path_factory, monkeypatch, device_type, events):
+    arguments = [monkeypatch] if device_type is InterfaceDevice else []
+    device = device_type(tmp_path_factory.mktemp("device"), *arguments)
     for name, argument in [("add_rows", 20), *events, ("add_rows", 2)]:
         getattr(device, name)(argument)
     assert device.get_loads()[-2:] == [load for _, load in device.expected_rows[-2:]]
