@@ -2,7 +2,7 @@
 
 import gc
 
-from sparsefed.device.allocation import C_LIBRARY, trim_heap
+from sparsefed.device.allocation import C_LIBRARY, trim_heap, trim_heap_before_allocations
 from sparsefed.forecasting.features import HISTORY_ROW_COUNT
 from sparsefed.protocol.tiers import TIERS
 
@@ -17,6 +17,7 @@ def limit_heap_growth(tier: int) -> None:
 
     glibc otherwise raises its threshold for `mmap`, and keeps a forecast's arrays in its heap.
     """
+    trim_heap_before_allocations()
     if tier == TIERS[0] and (set_option := getattr(C_LIBRARY, "mallopt", None)):
         set_option(_M_MMAP_THRESHOLD, _MMAP_THRESHOLD_BYTES)
 

@@ -20,7 +20,7 @@ _MINIMUM_PARAMETER_COUNT = 180_000
 _MINIMUM_SLICE_SIZE = 25_000
 _MAXIMUM_LOGGED_NONZERO_COUNT = 15_000
 _LOGGED_SPARSITY_FACTOR = 15
-_MAXIMUM_PAYLOAD_DENSITY = 0.4
+_MAXIMUM_PAYLOAD_DENSITY = 0.3  # Trying both encodings saves under 3%, for 2 to 4 times the time.
 
 
 def is_logged(size: int, parameter_count: int) -> bool:
@@ -36,10 +36,9 @@ def limit_nonzero_count(size: int, parameter_count: int) -> int:
 
 
 def encode_change(values: NDArray[np.int32]) -> bytes:
-    encodings = [_encode_planes(values)]
     if np.count_nonzero(values) < _MAXIMUM_PAYLOAD_DENSITY * len(values):
-        encodings.append(b"\0" + encode_dense(values))
-    return min(encodings, key=len)
+        return b"\0" + encode_dense(values)
+    return _encode_planes(values)
 
 
 def decode_change(data: bytes, size: int) -> NDArray[np.int32]:

@@ -11,13 +11,22 @@ from numpy.typing import NDArray
 _MAPPED_BYTES = range(4 << 20, 32 << 20)
 C_LIBRARY = ctypes.CDLL(None)
 
+_trims_heap = False
+
+
+def trim_heap_before_allocations() -> None:
+    """For the process of one agent. In a simulator's large heap, that would only cost time."""
+    global _trims_heap
+    _trims_heap = True
+
 
 def allocate_weights(size: int) -> NDArray[np.float32]:
     """Return `size` zeros."""
     byte_count = size * np.dtype(np.float32).itemsize
     if byte_count not in _MAPPED_BYTES:
         return np.zeros(size, np.float32)
-    trim_heap()
+    if _trims_heap:
+        trim_heap()
     flags = mmap.MAP_PRIVATE | mmap.MAP_POPULATE
     return np.frombuffer(mmap.mmap(-1, byte_count, flags), np.float32)
 

@@ -2,7 +2,6 @@
 
 import dataclasses
 import math
-from collections.abc import Callable
 
 from sparsefed.device.host import Host
 from sparsefed.device.local_model import LocalModel
@@ -76,14 +75,15 @@ class Reporter:
         self._next_error_uptime = now + _ERROR_RATIO_SECONDS
         self._measured_version_count = self._held_version_count
         prepare_error_ratio(self._trainer)
-        percent = self._measure_percent(self._trainer.measure_error_ratio)
+        model = self._model.get_weights(), self._model.shell_count
+        percent = _convert_to_percent(self._trainer.measure_error_ratio(*model))
         measure_ratio = getattr(self._trainer, "measure_regression_ratio", None)
-        regression_percent = self._measure_percent(measure_ratio) if measure_ratio else None
+        regression_percent = _convert_to_percent(measure_ratio(*model)) if measure_ratio else None
         # A gateway stores no report without the first ratio, and the regression is a baseline too.
         percent = regression_percent if percent is None else percent
         self._unsent_percents = percent, regression_percent
         return self._unsent_percents
 
-    def _measure_percent(self, measure_ratio: Callable[..., float | None]) -> int | None:
-        ratio = measure_ratio(self._model.get_weights(), self._model.shell_count)
-        return round_error_percent(ratio) if ratio is not None and ratio >= 0 else None
+
+def _convert_to_percent(ratio: float | None) -> int | None:
+    return round_error_percent(ratio) if ratio is not None and ratio >= 0 else None

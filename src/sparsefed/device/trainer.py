@@ -35,7 +35,10 @@ class Trainer(Protocol):
         """
 
     def measure_error_ratio(self, weights: NDArray[np.float32], shell_count: int) -> float | None:
-        """Return the recent error of `weights` divided by that of a baseline, if it is known."""
+        """Return the recent error of `weights` divided by that of a baseline, if it is known.
+
+        Do not change `weights`: `measure_regression_ratio` gets the same array.
+        """
 
 
 def set_input_noise(trainer: Trainer, input_noise: float) -> None:

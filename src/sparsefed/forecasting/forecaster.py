@@ -1,7 +1,6 @@
 """The built-in trainer: a shared network that corrects a local linear forecast."""
 
 import weakref
-import zlib
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
@@ -53,13 +52,12 @@ class Forecaster:
         self.row_limit = row_limit
         self._manifest = manifest
         self._config = ForecasterConfig.from_manifest(manifest)
-        self._get_telemetry = get_telemetry
         self.history = FittedHistory(self._config, get_telemetry)
         self.get_whole_target = get_whole_target or self.history.get_target
         self._input_noise = 1.0
         self._batches: _Batches | None = None
         self._ratio_samples: _RatioSamples | None = None
-        self._last_norms: tuple[weakref.ref[Telemetry], int, Floats] | None = None
+        self._last_norms: tuple[weakref.ref[Floats], Floats | None] | None = None
 
     def has_training_data(self) -> bool:
         """Return whether `train` would find usable data. It fits nothing."""
@@ -105,7 +103,8 @@ class Forecaster:
             self.prepare_training(step_count, seed)
         if self._batches is None:
             return False
-        (steps, surge_batches, correction), self._batches = self._batches, None
+        steps, surge_batches, correction = self._batches
+        self._batches = self._last_norms = None
         network = self._create_network(weights, shell_count)
         rate = learning_rate * self._config.design.rate_factor
         correction_gradients = correction.compute_gradients(network) if correction else []
@@ -117,11 +116,19 @@ class Forecaster:
 
     def measure_error_ratio(self, weights: Floats, shell_count: int) -> float | None:
         """Return the model's RMSE on recent held-out rows, divided by that of persistence."""
-        return self._measure_ratio((weights, shell_count), baseline_index=0)
+        norms = self._measure_error_norms((weights, shell_count))
+        self._last_norms = weakref.ref(weights), norms
+        return _compute_ratio(norms, baseline_index=0)
 
     def measure_regression_ratio(self, weights: Floats, shell_count: int) -> float | None:
-        """Return the model's RMSE on recent held-out rows, divided by that of the regression."""
-        return self._measure_ratio((weights, shell_count), baseline_index=1)
+        """Return the model's RMSE on recent held-out rows, divided by that of the regression.
+
+        Directly after `measure_error_ratio` of the same array, it reuses those errors.
+        """
+        last, self._last_norms = self._last_norms, None
+        if last and last[0]() is weights:
+            return _compute_ratio(last[1], baseline_index=1)
+        return _compute_ratio(self._measure_error_norms((weights, shell_count)), baseline_index=1)
 
     def create_network(self, model: ModelSlice | None) -> Network | None:
         return self._create_network(*model) if model else None
@@ -129,30 +136,14 @@ class Forecaster:
     def create_surge_network(self, model: ModelSlice | None) -> SurgeNetwork | None:
         return SurgeNetwork.from_tensors(unflatten_slice(self._manifest, *model)) if model else None
 
-    def _measure_ratio(self, model: ModelSlice, baseline_index: int) -> float | None:
-        norms = self._measure_error_norms(model)
-        # Persistence is exact only on a constant target, which says nothing about the model.
-        if norms is None or not (norms[0] and norms[baseline_index]):
-            return None
-        return float(norms[-1] / norms[baseline_index])
-
     def _measure_error_norms(self, model: ModelSlice) -> Floats | None:
-        """Cache the result, so that the two ratios of a check-in need one fit."""
-        telemetry, checksum, last = (
-            self._get_telemetry(),
-            zlib.crc32(model[0].data),
-            self._last_norms,
-        )
         if self._ratio_samples is None:
-            if last and last[0]() is telemetry and last[1] == checksum:
-                return last[2]
             self.prepare_error_ratio()
         if self._ratio_samples is None:
             return None
         (inputs, targets), self._ratio_samples = self._ratio_samples, None
         errors = inputs.compute_candidates(self.create_network(model)) - targets
         norms: Floats = np.linalg.norm(errors, axis=1)
-        self._last_norms = weakref.ref(telemetry), checksum, norms
         return norms
 
     def _create_network(self, weights: Floats, shell_count: int) -> Network:
@@ -161,3 +152,10 @@ class Forecaster:
             shell_count,
             self._config.multipliers,
         )
+
+
+def _compute_ratio(norms: Floats | None, baseline_index: int) -> float | None:
+    # Persistence is exact only on a constant target, which says nothing about the model.
+    if norms is None or not (norms[0] and norms[baseline_index]):
+        return None
+    return float(norms[-1] / norms[baseline_index])
