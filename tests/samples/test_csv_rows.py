@@ -262,6 +262,22 @@ def test_second_series_is_ignored_and_names_its_option(tmp_path, caplog, has_ove
     assert "--row-filter" in caplog.text
 
 
+@pytest.mark.parametrize("column", ["ssid", "hostname", "ap_name"])
+def test_renamed_series_continues_but_a_second_one_is_ignored(tmp_path, column):
+    device = AccessPoint(tmp_path, row_count=0)
+    device.path.write_text(f"timestamp,{column},load\n")
+    for _ in range(20):
+        add_line(device, "old,20")
+    for _ in range(5):
+        assert add_line(device, "new,20") == [device.time]
+    assert not device.host.get_faults() & DeviceFault.INVALID_FILE
+    for _ in range(20):
+        assert add_line(device, "new,21", INTERVAL - 10) == [device.time]
+        add_line(device, "guest,90", 10)
+    assert max(device.get_loads()[-17:]) == 21
+    assert device.host.get_faults() & DeviceFault.INVALID_FILE
+
+
 @pytest.mark.parametrize("extra_line_count", [1, 30])
 def test_extra_line_with_another_label_does_not_replace_the_series(tmp_path, extra_line_count):
     device = AccessPoint(tmp_path, row_count=0)

@@ -137,7 +137,10 @@ class CsvLines:
         window, self._series_fault = np.concatenate([followed, recent]), {}
         for column in np.flatnonzero((window["labels"] != followed["labels"]).any(axis=0)):
             labels = window["labels"] * (np.arange(window["labels"].shape[1]) == column)
-            for condition in self._labels.list_series_conditions(window["time"], labels):
+            # A whole file with a rename is refused, but here that would drop every later line.
+            for condition in self._labels.list_series_conditions(
+                window["time"], labels, allows_renames=True
+            ):
                 rows = rows[rows["labels"][:, column] == self._confirmed_labels[column]]
                 self._series_fault[FileFault.AMBIGUOUS] = (
                     "the lines of a second series are ignored; select one with row_filter, such "

@@ -37,7 +37,7 @@ from sparsefed.samples.sample import DEFAULT_INTERVAL_SECONDS
 from sparsefed.telemetry import time_grid
 from sparsefed.telemetry.measurements import Telemetry
 from sparsefed.telemetry.read_options import DEFAULT_READ_OPTIONS, ReadOptions
-from sparsefed.telemetry.tables import find_column
+from sparsefed.telemetry.tables import is_listed
 from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
 
 HISTORY_FILE_NAME = "history"
@@ -74,7 +74,7 @@ class RowLog:
         options: ReadOptions = DEFAULT_READ_OPTIONS,
     ) -> None:
         self.columns = self._stored_columns = columns
-        self.is_counter = np.array([_is_counter(options, name) for name in columns])
+        self.is_counter = np.array([is_listed(name, options.counter_columns) for name in columns])
         self.checkpoint = b""
         self.pending_count = 0
         """The number of newest rows that await their forecast."""
@@ -306,14 +306,10 @@ def estimate_interval(times: Doubles) -> tuple[float, bool]:
     return interval, time_grid.is_confirmed(times, interval)
 
 
-def _is_counter(options: ReadOptions, column: str) -> bool:
-    return any(find_column([column], name) == 0 for name in options.counter_columns)
-
-
 def _compute_checksum(options: ReadOptions, column: str) -> int:
     """Cover the options that decide the times and the values of `column`. This is a file format."""
     values = (
-        _is_counter(options, column),
+        is_listed(column, options.counter_columns),
         sorted(options.row_filter),
         options.decimal_separator,
         options.timestamp_column,
@@ -321,8 +317,7 @@ def _compute_checksum(options: ReadOptions, column: str) -> int:
         options.date_order,
         options.time_zone,
     )
-    is_negated = any(find_column([column], name) == 0 for name in options.negated_columns)
-    return zlib.crc32(ascii(values).encode(), is_negated)
+    return zlib.crc32(ascii(values).encode(), is_listed(column, options.negated_columns))
 
 
 def _create_row_type(column_count: int) -> np.dtype[np.void]:

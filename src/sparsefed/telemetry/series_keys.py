@@ -26,6 +26,7 @@ _IDENTITY_NAME = re.compile(
     r"(?:ap|access_point|device|host|interface|iface|if|mac|node|radio|serial|b?ssid)"
     r"(?:_?(?:address|id|name|number))?"
 )
+_RENAMEABLE_NAME = re.compile(r"ssid(?:_?name)?|(?:ap|access_point|device|host|node)_?name|host")
 
 _Times = NDArray[np.float64]
 _Labels = NDArray[np.uint8]
@@ -59,8 +60,13 @@ class LabelEncoder:
                 encoded[:, index] = [labels.get(cell, _OTHER_LABEL) for cell in column]
         return encoded
 
-    def list_series_conditions(self, times: _Times, encoded: _Labels) -> list[str]:
-        """Return `COLUMN=VALUE` of the longest series, for each column that separates series."""
+    def list_series_conditions(
+        self, times: _Times, encoded: _Labels, allows_renames: bool = False
+    ) -> list[str]:
+        """Return `COLUMN=VALUE` of the longest series, for each column that separates series.
+
+        With `allows_renames`, a name that an operator can change separates only concurrent rows.
+        """
         conditions = []
         for column, (name, labels) in zip(encoded.T, self._labels.items(), strict=False):
             has_label = (column != _OTHER_LABEL) & (column != labels.get("", _OTHER_LABEL))
@@ -68,7 +74,8 @@ class LabelEncoder:
             if self._is_measurement(name) or np.count_nonzero(counts) < 2:
                 continue
             is_named, is_key = name in self._named_columns, bool(_KEY_NAME.search(name))
-            if _IDENTITY_NAME.fullmatch(name) or _are_concurrent(
+            is_renameable = allows_renames and _RENAMEABLE_NAME.fullmatch(name)
+            if (_IDENTITY_NAME.fullmatch(name) and not is_renameable) or _are_concurrent(
                 times[has_label], column[has_label], is_named, is_key
             ):
                 conditions.append(f"{name}={list(labels)[counts.argmax()]}")
