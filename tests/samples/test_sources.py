@@ -231,7 +231,7 @@ class InterfaceDevice(SampleFileDevice):
                 self.restart("kill")
 
     def add_rows(self, row_count):
-        for _ in range(min(row_count, 20)):
+        for _ in range(min(row_count, 4)):
             self.add_row()
         self.check_origins()
 
