@@ -6,7 +6,7 @@ arrive.
 
     IDLE -> RECEIVING -> WAITING -> SENDING -> IDLE, or after an error DISCARDING -> CLOSED
 
-IDLE includes the handshake. Only RECEIVING and WAITING have a `request`, which gets one response
+IDLE includes the handshake. RECEIVING and WAITING belong to a request, which gets one response
 unless the connection is closed first.
 """
 
@@ -39,7 +39,7 @@ MAXIMUM_HEAD_BYTES = 8_192
 REQUEST_TIMEOUT_SECONDS = 60.0
 MINIMUM_BYTES_PER_SECOND = 250
 
-# Not an enumeration, whose members take five times as long to look up.
+# Not an enumeration, whose members are slow to look up in Python 3.11.
 IDLE, RECEIVING, WAITING, SENDING, DISCARDING, CLOSED = range(6)
 
 _MAXIMUM_BODY_BYTES = 2**30
