@@ -1,3 +1,8 @@
+from bisect import bisect_left
+from itertools import groupby
+from operator import itemgetter
+
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -7,7 +12,7 @@ from sparsefed.coordinator.state.scheduler import Schedule
 
 
 def create_schedule(
-    device_count, period_slots, round_seconds=120.0, origin=1.7e9, training_share=1.0
+    device_count, period_slots, round_seconds=120.0, origin=1.7e9, contacts_per_turn=1
 ):
     tiers = {128: TierPlan(device_count=device_count, period_slots=period_slots)}
     plan = Plan(
@@ -19,7 +24,7 @@ def create_schedule(
         tiers=tiers,
         shells=[],
         recipe=Recipe(),
-        training_share=training_share,
+        contacts_per_turn=contacts_per_turn,
     )
     return Schedule(plan, origin)
 
@@ -30,9 +35,9 @@ def test_slots_take_turns_around_the_ring():
     assert cohorts == [[0, 1], [2, 3], [4, 5], [0, 1]]
 
 
-@given(st.integers(1, 200), st.floats(1, 50), st.integers(-5, 10**6), st.floats(0.01, 1))
-def test_cohort_count_equals_the_number_of_scheduled_devices(device_count, slots, slot, share):
-    schedule = create_schedule(device_count, slots / share, training_share=share)
+@given(st.integers(1, 200), st.floats(1, 50), st.integers(-5, 10**6), st.integers(1, 50))
+def test_cohort_count_equals_the_number_of_scheduled_devices(device_count, slots, slot, count):
+    schedule = create_schedule(device_count, slots * count, contacts_per_turn=count)
     scheduled = sum(schedule.is_scheduled(128, rank, slot) for rank in range(device_count))
     assert scheduled == schedule.count_cohort(slot)
 
@@ -47,21 +52,18 @@ def test_device_is_selected_once_per_period(device_count, period_slots, slot, da
     assert abs(second - first - period_slots) < 1.2
 
 
-@given(st.integers(1, 10**7), st.floats(1, 200), st.floats(0.02, 1), st.integers(0, 10**5))
-def test_turns_are_evenly_spaced_among_the_contacts(device_count, slots, share, slot):
-    schedule, rank = (
-        create_schedule(device_count, slots / share, training_share=share),
-        slot % device_count,
-    )
-    contact, contact_count = schedule.find_next_contact(128, rank, 0), 0
-    turn_slot = schedule.find_next_slot(128, rank, 0)
-    next_turn_slot = schedule.find_next_slot(128, rank, turn_slot + 1)
-    while contact.slot < next_turn_slot:
-        assert contact.is_turn == (contact.slot == turn_slot)
-        contact_count += contact.slot >= turn_slot
-        contact = schedule.find_next_contact(128, rank, contact.slot + 1)
-    assert contact == (next_turn_slot, True)
-    assert abs(contact_count - 1 / share) < 1.01
+@pytest.mark.parametrize(("device_count", "run_length"), [(1_000, 1), (1_000_000, 32)])
+@pytest.mark.parametrize("rank", range(500, 505))
+def test_turns_come_in_runs_only_in_a_large_fleet(device_count, run_length, rank):
+    schedule = create_schedule(device_count, 5 * 7.3, contacts_per_turn=5)
+    contacts = [schedule.find_next_contact(128, rank, 0)]
+    while len(contacts) < 3 * 5 * run_length:
+        contacts.append(schedule.find_next_contact(128, rank, contacts[-1].slot + 1))
+    turn_slots = [slot for slot, is_turn in contacts if is_turn]
+    runs = [len(list(run)) for is_turn, run in groupby(contacts, itemgetter(1)) if is_turn]
+    assert runs == [run_length] * 3
+    for slot in range(turn_slots[-1]):
+        assert schedule.find_next_slot(128, rank, slot) == turn_slots[bisect_left(turn_slots, slot)]
 
 
 @given(st.floats(1, 86_400), st.integers(0, 10**5))

@@ -234,7 +234,7 @@ class FleetBenchmark:
         share = (
             self._options.training_share
             if self._options.contacts_per_second
-            else plan.training_share
+            else 1 / plan.contacts_per_turn
         )
         period = share * max(tier.period_slots for tier in plan.tiers.values())
         # A version keeps the size that it has in `plan`, unless it stands for several.

@@ -150,7 +150,7 @@ class Traffic:
         plan, last_version = self.schedule.plan, self.first_version
         periods = np.array([plan.tiers[tier].period_slots for tier in TIERS])
         if self._download_count is None:
-            periods *= plan.training_share
+            periods /= plan.contacts_per_turn
         else:
             periods *= plan.cohort_size / (plan.cohort_size + self._download_count)
         missed_counts = self._generator.geometric(1 - _MISSED_SLOT_SHARE, len(numbers)) - 1

@@ -46,11 +46,12 @@ def compute_breakdown(manifest: Manifest, plan: Plan, tier: int) -> TierBreakdow
     )
     download_bytes = period * sum(shell.version_bytes for shell in shells)
     expansion = compute_payload_expansion(plan.daily_bytes)
-    payload_bytes = plan.training_share * upload_bytes + download_bytes
+    payload_bytes = upload_bytes / plan.contacts_per_turn + download_bytes
     scheduled_bytes = contacts * compute_contact_bytes(payload_bytes, expansion)
 
     # While a device catches up, it keeps training at the narrowest width if it has a wider one.
-    narrow_payload = plan.training_share * shells[0].upload_bytes + period * shells[0].version_bytes
+    narrow_payload = shells[0].upload_bytes / plan.contacts_per_turn
+    narrow_payload += period * shells[0].version_bytes
     narrow_bytes = (
         contacts * compute_contact_bytes(narrow_payload, expansion) if shell_count > 1 else 0
     )
@@ -69,13 +70,13 @@ def compute_breakdown(manifest: Manifest, plan: Plan, tier: int) -> TierBreakdow
         device_count=plan.tiers[tier].device_count,
         parameter_count=manifest.shell_bounds[shell_count],
         daily_contacts=contacts,
-        daily_updates=plan.training_share * contacts,
+        daily_updates=contacts / plan.contacts_per_turn,
         nonzero_count=shells[-1].nonzero_count,
         upload_bytes=upload_bytes,
         move_limit=sum(shell.move_limit for shell in shells),
         download_bytes=download_bytes,
         daily_overhead_bytes=scheduled_bytes - contacts * payload_bytes,
-        daily_uplink_bytes=plan.training_share * contacts * upload_bytes,
+        daily_uplink_bytes=contacts * upload_bytes / plan.contacts_per_turn,
         daily_downlink_bytes=contacts * download_bytes,
         daily_reserve_bytes=plan.daily_bytes - scheduled_bytes,
         offline_catch_up_days=estimate_catch_up_days(OFFLINE_DAYS),

@@ -20,7 +20,7 @@ class TierPlan(msgspec.Struct, frozen=True, kw_only=True):
 
     device_count: int
     period_slots: float
-    """A device is selected once in this many rounds; at least 1."""
+    """On average, a device is selected once in this many rounds; at least 1."""
     later_period_seconds: float | None = None
     """At the fast pace: the time between two contacts of a device once that pace has ended."""
 
@@ -51,8 +51,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     shells: list[ShellPlan]
     recipe: Recipe
     pace: Pace = Pace.NORMAL
-    training_share: float = 1.0
-    """The share of the scheduled contacts that are turns to train. The others only download."""
+    contacts_per_turn: int = 1
+    """One in this many scheduled contacts is a turn to train. The others only download."""
     wide_round_share: float = 1.0
     """The share of the rounds in which devices train their outer shells too."""
     input_noise: float = 1.0
@@ -73,11 +73,11 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def contacts_per_round(self) -> float:
-        return self.cohort_size / self.training_share
+        return self.cohort_size * self.contacts_per_turn
 
     def get_contact_slots(self, tier: int) -> float:
         """Return the number of rounds from one scheduled contact of a device to the next."""
-        return max(self.tiers[tier].period_slots * self.training_share, 1.0)
+        return max(self.tiers[tier].period_slots / self.contacts_per_turn, 1.0)
 
     def count_trained_shells(self, version: int) -> int:
         """Return the widest slice that devices train in the step from `version`."""

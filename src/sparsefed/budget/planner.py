@@ -104,13 +104,13 @@ def _plan_fleet(
     longest_period = max(shortest_periods.values())
     slow_factor = choose_slow_factor(round_count / longest_period) if pace == Pace.SLOW else 1
     round_seconds = slow_factor * (settings.round_seconds or SECONDS_PER_DAY / round_count)
-    # All tiers are slowed equally: their turns to `cohort_size`, their contacts at most as much.
-    turn_factor = planner.compute_cohort_size(round_count) / cohort_size if cohort_size else 1.0
-    contact_factor = SYNCHRONIZATION_SECONDS / (longest_period * round_seconds)
-    contact_factor = min(max(contact_factor, 1), turn_factor)
-    contact_periods = {tier: contact_factor * period for tier, period in shortest_periods.items()}
+    # All tiers are slowed equally, to `cohort_size`.
+    factor = planner.compute_cohort_size(round_count) / cohort_size if cohort_size else 1.0
+    periods = {tier: factor * period for tier, period in shortest_periods.items()}
+    contacts_per_turn = _count_contacts_per_turn(factor * longest_period * round_seconds, factor)
+    contact_periods = {tier: period / contacts_per_turn for tier, period in periods.items()}
     downlink_factor = compute_downlink_factor(pace, planner.fast_seconds, planner.daily_bytes)
-    if pace == Pace.SLOW and contact_factor < turn_factor:
+    if pace == Pace.SLOW and contacts_per_turn > 1:
         downlink_bytes = sum(map(planner.get_downlink_bytes, range(manifest.shell_count)))
         downlink_factor = choose_settled_share(downlink_bytes / slow_factor)
     reduced_limits = planner.limit_contacts(Pace.REDUCED)
@@ -123,7 +123,7 @@ def _plan_fleet(
         tiers={
             tier: TierPlan(
                 device_count=planner.device_counts[tier],
-                period_slots=turn_factor * shortest_periods[tier],
+                period_slots=periods[tier],
                 later_period_seconds=SECONDS_PER_DAY / reduced_limits[tier]
                 if pace == Pace.FAST
                 else None,
@@ -136,11 +136,17 @@ def _plan_fleet(
         ],
         recipe=planner.complete_recipe(),
         pace=pace,
-        training_share=contact_factor / turn_factor,
+        contacts_per_turn=contacts_per_turn,
         fast_seconds=planner.fast_seconds,
         input_noise=compute_input_noise(sum(device_counts.values())),
         wide_round_share=planner.wide_round_share,
     )
+
+
+def _count_contacts_per_turn(period_seconds: float, affordable_count: float) -> int:
+    """An integer, so that an enrollment rarely changes which devices have turns."""
+    required_count = math.ceil(period_seconds / SYNCHRONIZATION_SECONDS - _COHORT_TOLERANCE)
+    return max(min(required_count, math.floor(affordable_count + _COHORT_TOLERANCE)), 1)
 
 
 def check_cohort_size(plan: Plan, settings: Settings) -> None:

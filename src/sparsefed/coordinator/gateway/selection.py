@@ -51,7 +51,7 @@ def _has_turn(context: RequestContext, record: DeviceRecord) -> bool:
     """Return whether the contact of a device that is due may include training."""
     progress, schedule = record.progress, context.view.schedule
     is_booked = progress.selected_version is not None or not progress.is_download_only
-    is_booked |= schedule.plan.training_share == 1  # The plan has changed since the booking.
+    is_booked |= schedule.plan.contacts_per_turn == 1  # The plan has changed since the booking.
     if is_booked and not _is_turn_expired(context, record):
         return True
     slot = schedule.get_slot(context.time)

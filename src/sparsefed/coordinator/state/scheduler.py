@@ -2,13 +2,17 @@
 
 Each tier's ranks form a ring, and each slot contacts the next range of that ring. Enrollment
 interleaves the sites when it assigns ranks, so every slot draws on many sites.
-`Plan.training_share` of those contacts are turns, which form the slot's cohort, and the others only
-download. The turns are evenly spaced among the ranks, and shift by one rank with each lap.
 A plan for fewer devices than are enrolled has smaller rings, around which the ranks wrap.
+
+Every `Plan.contacts_per_turn`-th rank has turns, and the others only download. That group changes
+after a number of laps of the ring. A residual helps only a device that has several turns in a row,
+so the groups of a large fleet change rarely. See journal/synchronization.md.
 """
 
 import math
+import zlib
 from dataclasses import dataclass
+from functools import cached_property
 from typing import NamedTuple
 
 from sparsefed.budget.plan import Plan
@@ -20,6 +24,9 @@ _FIRST_CHECK_IN_SHARE = 0.03
 _CHECK_IN_SPREAD_SHARE = 0.12
 # Keeps a computed slot boundary from rounding into the adjacent slot.
 _TOLERANCE_SECONDS = 1e-4
+# A group of this many devices has enough data to train alone for a while.
+_MINIMUM_LASTING_GROUP_SIZE = 20_000
+_GROUP_LAP_COUNT = 32
 _GOLDEN_RATIO = (1 + math.sqrt(5)) / 2
 
 
@@ -64,21 +71,21 @@ class Schedule:
     def find_next_slot(self, tier: int, rank: int, first_slot: int) -> int:
         """Return the first slot from `first_slot` on that selects the device for training."""
         position = self._find_position(tier, rank, first_slot)
-        index, numerator = self._get_turn_index(tier, position), self._turn_numerator
-        lap_count = ((self._count_turns(index) + 1) * _DENOMINATOR - 1) // numerator - index
-        return self._get_slot_at(tier, position + lap_count * self._get_ring_size(tier))
+        if change_count := -self._get_group_index(tier, position) % self.plan.contacts_per_turn:
+            ring_size, lap_count = self._get_ring_size(tier), self._group_lap_count
+            position += (change_count * lap_count - position // ring_size % lap_count) * ring_size
+        return self._get_slot_at(tier, position)
 
     def is_scheduled(self, tier: int, rank: int, slot: int) -> bool:
         """Return whether the device is in the cohort of `slot`."""
-        return self.find_next_slot(tier, rank, slot) == slot
+        return self.find_next_contact(tier, rank, slot) == (slot, True)
 
     def get_ring_positions(self, tier: int, slot: int) -> range:
         """Return the ranks that `slot` contacts, before they wrap around the ring."""
         return range(self._get_ring_position(tier, slot), self._get_ring_position(tier, slot + 1))
 
     def is_turn(self, tier: int, position: int) -> bool:
-        index = self._get_turn_index(tier, position)
-        return self._count_turns(index + 1) > self._count_turns(index)
+        return self._get_group_index(tier, position) % self.plan.contacts_per_turn == 0
 
     def count_cohort(self, slot: int) -> int:
         """Return the number of devices that `slot` selects."""
@@ -87,35 +94,43 @@ class Schedule:
             positions = self.get_ring_positions(tier, slot)
             while positions and tier_plan.device_count:
                 lap = positions[: tier_plan.device_count - positions[0] % tier_plan.device_count]
-                index = self._get_turn_index(tier, lap[0])
-                count += self._count_turns(index + len(lap)) - self._count_turns(index)
+                step = self.plan.contacts_per_turn
+                count += len(lap[-self._get_group_index(tier, lap[0]) % step :: step])
                 positions = positions[len(lap) :]
         return count
 
-    @property
-    def _turn_numerator(self) -> int:
-        return max(1, round(self.plan.training_share * _DENOMINATOR))
+    @cached_property
+    def _group_lap_count(self) -> int:
+        device_count = sum(tier.device_count for tier in self.plan.tiers.values())
+        is_large = device_count >= _MINIMUM_LASTING_GROUP_SIZE * self.plan.contacts_per_turn
+        return _GROUP_LAP_COUNT if is_large else 1
 
-    def _get_turn_index(self, tier: int, position: int) -> int:
-        # Without the origin, each new schedule would start with the same devices.
-        return sum(divmod(position, self._get_ring_size(tier))) + int(self.origin)
+    def _get_group_index(self, tier: int, position: int) -> int:
+        lap, rank = divmod(position, self._get_ring_size(tier))
+        # Without the origin, each new schedule would start with the same group.
+        return rank + lap // self._group_lap_count + self._first_group_index
 
-    def _count_turns(self, end_index: int) -> int:
-        return end_index * self._turn_numerator // _DENOMINATOR
+    @cached_property
+    def _first_group_index(self) -> int:
+        return zlib.crc32(b"%d" % self.origin)
 
     def _find_position(self, tier: int, rank: int, first_slot: int) -> int:
         position = self._get_ring_position(tier, first_slot)
         return position + (rank - position) % self._get_ring_size(tier)
 
     def _get_slot_at(self, tier: int, position: int) -> int:
-        return position * _DENOMINATOR // self._get_contact_numerator(tier)
+        return position * _DENOMINATOR // self._contact_numerators[tier]
 
     def _get_ring_position(self, tier: int, slot: int) -> int:
-        return -(-slot * self._get_contact_numerator(tier) // _DENOMINATOR)
+        return -(-slot * self._contact_numerators[tier] // _DENOMINATOR)
 
-    def _get_contact_numerator(self, tier: int) -> int:
-        contact_count = self._get_ring_size(tier) / self.plan.get_contact_slots(tier)
-        return max(1, round(contact_count * _DENOMINATOR))
+    @cached_property
+    def _contact_numerators(self) -> dict[int, int]:
+        """By tier, the contacts of a slot."""
+        counts = {
+            t: self._get_ring_size(t) / self.plan.get_contact_slots(t) for t in self.plan.tiers
+        }
+        return {tier: max(1, round(count * _DENOMINATOR)) for tier, count in counts.items()}
 
     def _get_ring_size(self, tier: int) -> int:
         return max(self.plan.tiers[tier].device_count, 1)
