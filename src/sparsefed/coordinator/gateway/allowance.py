@@ -1,5 +1,6 @@
 """Divides what is left of a device's daily budget between this contact and the later ones."""
 
+import functools
 import math
 
 from sparsefed.budget.costs import (
@@ -44,13 +45,19 @@ def compute_download_limit(
     context: RequestContext, record: DeviceRecord, check_in: CheckIn, reserve: float = 0.0
 ) -> int:
     """Return the payload bytes that fit with their headers and retransmissions; may be negative."""
-    daily_bytes = context.view.control.plan.daily_bytes
+    slack_bytes, payload_share = _compute_download_terms(context.view.control.plan.daily_bytes)
+    limit = compute_wire_limit(context, record, check_in, reserve + slack_bytes)
+    return math.floor(limit * payload_share) - record.ledger.replayed_bytes
+
+
+@functools.lru_cache
+def _compute_download_terms(daily_bytes: int) -> tuple[float, float]:
+    """Return the bytes that a download must leave, and its payload relative to full segments."""
     expansion = compute_payload_expansion(daily_bytes)
     # The check-in has counted the meter's margin.
-    reserve += compute_download_slack_bytes(daily_bytes) - compute_margin_bytes(daily_bytes)
-    reserve += compute_split_overhead_bytes(expansion) + compute_reset_bytes(daily_bytes)
-    limit = compute_wire_limit(context, record, check_in, reserve)
-    return math.floor(limit * (PAYLOAD_EXPANSION / expansion)) - record.ledger.replayed_bytes
+    slack_bytes = compute_download_slack_bytes(daily_bytes) - compute_margin_bytes(daily_bytes)
+    overhead_bytes = compute_split_overhead_bytes(expansion) + compute_reset_bytes(daily_bytes)
+    return slack_bytes + overhead_bytes, PAYLOAD_EXPANSION / expansion
 
 
 def compute_offer_limit(context: RequestContext, record: DeviceRecord, check_in: CheckIn) -> int:

@@ -1,6 +1,7 @@
 """Decides the reply to a check-in: the pending verdict, the download and the assignment."""
 
 import dataclasses
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -98,21 +99,20 @@ def _add_announcements(
     context: RequestContext, record: DeviceRecord, check_in: CheckIn, reply: Reply
 ) -> Reply:
     """Add the settings that every check-in gets."""
+    control, fields = context.view.control, dict[str, Any]()
     if record.enrollment.has_moved:
-        move_tag = record.enrollment.get_location_digest()[:MOVE_TAG_BYTES]
-        reply = dataclasses.replace(reply, move_tag=move_tag)
-    control = context.view.control
+        fields["move_tag"] = record.enrollment.get_location_digest()[:MOVE_TAG_BYTES]
     addresses = control.settings.device_addresses or ()
     if check_in.address_checksum != compute_address_checksum(addresses):
-        reply = dataclasses.replace(reply, addresses=addresses)
+        fields["addresses"] = addresses
     if threshold := compute_threshold(
         control.alarm_curve, control.alarm_limit, record.progress.surge_report
     ):
-        reply = dataclasses.replace(reply, surge_threshold=threshold)
+        fields["surge_threshold"] = threshold
     site = context.view.sites.get(record.enrollment.site)
     if widening := (site.widening if site else None) or control.settings.widening:
-        reply = dataclasses.replace(reply, widening=WIDENINGS.index(widening))
-    return reply
+        fields["widening"] = WIDENINGS.index(widening)
+    return dataclasses.replace(reply, **fields) if fields else reply
 
 
 async def _decide_reply(
@@ -124,7 +124,7 @@ async def _decide_reply(
     if check_in.pending is None:
         is_superseded = check_in.sequence < record.progress.receipt.sequence
         verdict = Verdict.SUPERSEDED if is_superseded else None
-        query = Decision(context.create_reply(record, verdict=verdict))
+        verdict_reason, queried_record = Reason.NONE, None
     else:
         has_base = _has_base_weights(check_in, check_in.pending)
         query = decide_query(context, record, check_in.pending, has_base)
@@ -135,11 +135,13 @@ async def _decide_reply(
         needs_transfer = is_repeat or is_rolled_back or selection.is_due(context, record)
         if query.reply.action == Action.UPLOAD or not needs_transfer:
             return query
+        verdict, verdict_reason = query.reply.verdict, query.reply.verdict_reason
+        queried_record = query.record
     decision = await _decide_transfer(context, record, check_in, read_difference)
-    reply = dataclasses.replace(
-        decision.reply, verdict=query.reply.verdict, verdict_reason=query.reply.verdict_reason
-    )
-    changed_record = decision.record or query.record
+    reply = decision.reply
+    if verdict is not None:
+        reply = dataclasses.replace(reply, verdict=verdict, verdict_reason=verdict_reason)
+    changed_record = decision.record or queried_record
     if changed_record is None:
         return Decision(reply)
     contact = _create_contact(context, record, check_in, reply)

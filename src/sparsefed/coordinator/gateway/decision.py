@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Any, NamedTuple
 
 from sparsefed.coordinator.devices.records import DeviceRecord
@@ -30,12 +31,14 @@ class Decision(NamedTuple):
 
 @dataclass(frozen=True)
 class RequestContext:
+    """The requests of one batch and site share an instance."""
+
     manifest: Manifest
     view: ClusterView
     time: float
     rejected: RejectedVersions = NONE_REJECTED
 
-    @property
+    @cached_property
     def day_end(self) -> float:
         return get_day_end(self.view.clock)
 
@@ -45,7 +48,7 @@ class RequestContext:
         head = self.view.head
         return head.sealed or (head.deadline is not None and self.time >= head.deadline)
 
-    @property
+    @cached_property
     def boot_spread_seconds(self) -> int:
         """The time in which the nodes can serve a region that boots at once, or 0 if negligible."""
         device_count = _REGION_SHARE * sum(self.view.control.device_counts.values())

@@ -156,7 +156,7 @@ def advance_due_time(
 def rebook_turn(context: RequestContext, record: DeviceRecord) -> DeviceRecord:
     """Move a turn that was booked with a longer period to when the current one would give it."""
     contact, due_time = record.progress.contact, record.progress.due_time
-    if due_time is None or contact is None:
+    if due_time is None or contact is None or context.time >= due_time:
         return record
     plan, gap_seconds = context.view.control.plan, compute_gap_seconds(context, record)
     # The contact has no period. Only a deferral to the next day and a backoff book this far ahead.

@@ -78,7 +78,8 @@ class Schedule:
 
     def is_scheduled(self, tier: int, rank: int, slot: int) -> bool:
         """Return whether the device is in the cohort of `slot`."""
-        return self.find_next_contact(tier, rank, slot) == (slot, True)
+        position = self._find_position(tier, rank, slot)
+        return self.is_turn(tier, position) and self._get_slot_at(tier, position) == slot
 
     def get_ring_positions(self, tier: int, slot: int) -> range:
         """Return the ranks that `slot` contacts, before they wrap around the ring."""

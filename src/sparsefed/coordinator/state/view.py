@@ -3,6 +3,7 @@
 import dataclasses
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import NamedTuple, overload
 
 from cachetools import LRUCache
@@ -76,7 +77,7 @@ class ClusterView:
             self, control=control, budget_share=daily_bytes / plan.daily_bytes
         )
 
-    @property
+    @cached_property
     def schedule(self) -> Schedule:
         return Schedule(self.control.plan, self.control.schedule_origin)
 
