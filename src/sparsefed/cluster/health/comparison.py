@@ -50,6 +50,14 @@ class Sample(NamedTuple):
     """Like `round_trip_seconds`, of each voter's shortest round trip in `Baselines`."""
 
 
+class HealthRequest(msgspec.Struct, frozen=True):
+    has_devices: bool
+    """Tells the peer to measure too, even if no device contacts it."""
+    link: str
+    baseline_seconds: float | None
+    """The peer stores it for `link`, in case the requesting node loses its disk."""
+
+
 class HealthReport(msgspec.Struct, frozen=True):
     """What a node tells the others. The latencies are recent means."""
 
@@ -58,6 +66,9 @@ class HealthReport(msgspec.Struct, frozen=True):
     sync_seconds: float
     retransmission_share: float
     stall_count: int
+    is_saturated: bool = False
+    known_baseline_seconds: float | None = None
+    """The shortest round trip to this node that the requesting node has ever reported."""
 
 
 class Anomaly(NamedTuple):
@@ -86,6 +97,9 @@ class SampleWindow:
     def is_link_full(self) -> bool:
         return self._link_load.is_full()
 
+    def is_link_saturated(self) -> bool:
+        return self._link_load.is_saturated
+
     def create_report(self, is_ready: bool) -> HealthReport:
         is_fast = max(self._get_sustained_seconds(_SUSTAINED_SAMPLE_COUNT)) <= SLOW_SECONDS
         return HealthReport(
@@ -94,6 +108,7 @@ class SampleWindow:
             statistics.fmean(sample.sync_seconds for sample in self._samples),
             self._get_retransmission_share(),
             max(sample.stall_count for sample in self._samples),
+            self._link_load.is_saturated,
         )
 
     def is_loss_suspected(

@@ -51,7 +51,7 @@ def _has_turn(context: RequestContext, record: DeviceRecord) -> bool:
     """Return whether the contact of a device that is due may include training."""
     progress, schedule = record.progress, context.view.schedule
     is_booked = progress.selected_version is not None or not progress.is_download_only
-    is_booked |= schedule.plan.training_share == 1  # The plan has changed since the booking.
+    is_booked |= schedule.plan.contacts_per_turn == 1  # The plan has changed since the booking.
     if is_booked and not _is_turn_expired(context, record):
         return True
     slot = schedule.get_slot(context.time)
@@ -156,7 +156,7 @@ def advance_due_time(
 def rebook_turn(context: RequestContext, record: DeviceRecord) -> DeviceRecord:
     """Move a turn that was booked with a longer period to when the current one would give it."""
     contact, due_time = record.progress.contact, record.progress.due_time
-    if due_time is None or contact is None:
+    if due_time is None or contact is None or context.time >= due_time:
         return record
     plan, gap_seconds = context.view.control.plan, compute_gap_seconds(context, record)
     # The contact has no period. Only a deferral to the next day and a backoff book this far ahead.

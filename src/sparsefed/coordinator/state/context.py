@@ -33,6 +33,8 @@ class CoordinatorContext:
     """Whether each write waits for a slow disk."""
     model_id: int = DEFAULT_MODEL_ID
     """Of the model that `manifest` and the stores belong to."""
+    has_saturated_links: Callable[[], bool] = bool
+    """Whether a write can stall for seconds in the network's queues."""
     witness: Witness | None = None
 
     @cached_property

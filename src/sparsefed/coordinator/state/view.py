@@ -3,7 +3,7 @@
 import dataclasses
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
-from functools import partial
+from functools import cached_property, partial
 from typing import NamedTuple, overload
 
 from cachetools import LRUCache
@@ -78,7 +78,7 @@ class ClusterView:
             self, control=control, budget_share=daily_bytes / plan.daily_bytes
         )
 
-    @property
+    @cached_property
     def schedule(self) -> Schedule:
         return Schedule(self.control.plan, self.control.schedule_origin)
 
