@@ -23,9 +23,12 @@ from sparsefed.coordinator.devices.log_pages import PAGE_ENTRY_COUNT
 from sparsefed.coordinator.devices.store import create_rows
 from sparsefed.coordinator.gateway.admission import Admission
 from sparsefed.coordinator.leader.publisher import Publisher
+from sparsefed.coordinator.models.records import Segment
 from sparsefed.coordinator.models.segments import count_updates
 from sparsefed.coordinator.state.context import get_table_directory
+from sparsefed.coordinator.state.records import decode_value
 from sparsefed.coordinator.state.transactions import Transaction
+from sparsefed.operations.backup import snapshot
 from sparsefed.protocol.messages import Reason, Verdict
 from sparsefed.storage.blob_directory import BlobDirectory
 from sparsefed.storage.metadata import CorruptMetadataError, FailoverError, MetadataUnavailableError
@@ -116,6 +119,18 @@ async def test_update_that_lost_against_a_copy_counts_once(harness):
 
     await harness.run_round(harness.devices[1:2])
     assert await read_update_count(harness, 1) == 2
+
+
+async def test_backup_omits_an_update_that_lost_against_a_copy(harness):
+    await upload_twice(harness, harness.devices[0])
+    _, stored = await snapshot._read_snapshot(harness.context)
+
+    values = await snapshot._filter_segments(create_node(harness), stored, 0)
+
+    assert [len(snapshot.list_updates(item, 0, 0)[0]) for item in (stored, values)] == [2, 1]
+    # A restored cluster has another log, which knows no batch of this one.
+    [segment] = [value for key, value in values.items() if key.startswith("segment/")]
+    assert decode_value(Segment, segment).batch_id == 0
 
 
 async def test_update_that_lost_against_its_refusal_is_not_acknowledged(harness):

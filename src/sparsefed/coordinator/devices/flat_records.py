@@ -6,6 +6,7 @@ the names of those in `records`, so the conversions in both directions follow fr
 
 from typing import Any, Self, TypeVar
 
+import msgspec
 from msgspec.structs import asdict, astuple
 
 from sparsefed.coordinator.devices import records
@@ -80,10 +81,10 @@ class FlatRecord(Record, frozen=True):
         """Return the record of the default model."""
         fields = asdict(self) | asdict(self.ledger)
         fields["transfer"] = records.Transfer.from_parts(*astuple(self.ledger.transfer))
-        return records.DeviceRecord(
-            _select_fields(records.Enrollment, fields),
-            _select_fields(records.Ledger, fields),
-            _select_fields(records.AgentReport, fields),
+        return records.DeviceRecord(  # A migration's time depends on this.
+            msgspec.convert(self, records.Enrollment, from_attributes=True),
+            msgspec.convert(self.ledger, records.Ledger, from_attributes=True),
+            msgspec.convert(self, records.AgentReport, from_attributes=True),
             _select_fields(records.ModelProgress, fields),
         )
 

@@ -16,6 +16,8 @@ can continue after a kill, several can try at once, and one that was paused comm
 """
 
 import asyncio
+import itertools
+from collections import deque
 from collections.abc import Callable
 
 import msgspec
@@ -36,8 +38,8 @@ from sparsefed.coordinator.state.records import MEMBERSHIP_KEY, decode_value, en
 from sparsefed.coordinator.state.transactions import Transaction
 from sparsefed.errors import InputError
 from sparsefed.storage.blobs import BlobPointer, BlobStore, get_incarnation_key
+from sparsefed.storage.hedging import discard_outcome
 from sparsefed.storage.metadata import (
-    Entry,
     MetadataStore,
     MetadataUnavailableError,
     get_key_range,
@@ -50,6 +52,7 @@ _CHUNK_PREFIX = "cluster/migration/"
 _BATCH_SIZE = 2000
 # After a conflict, which means that another node is doing the same work.
 _BACKOFF_SECONDS = 1.0
+_PREPARED_BATCH_COUNT = 2
 _POLL_SECONDS = 0.05
 
 _logger = structlog.get_logger()
@@ -81,8 +84,7 @@ async def migrate_metadata(
         if progress.batch_index is None:
             report_state("")
             return
-        report_state(f"migrating the metadata, at device {progress.batch_index * _BATCH_SIZE:,}")
-        if not await _run_step(metadata, blobs, entry, progress, progress.batch_index):
+        if not await _move_devices(metadata, blobs, entry.revision, progress, report_state):
             await asyncio.sleep(_BACKOFF_SECONDS if progress.batch_index else 0)
 
 
@@ -120,30 +122,60 @@ async def _list_unregistered_names(metadata: MetadataStore, names: list[str]) ->
     ]
 
 
-async def _run_step(
+async def _move_devices(
     metadata: MetadataStore,
     blobs: BlobStore,
-    entry: Entry,
+    revision: int,
     progress: MetadataFormat,
-    batch_index: int,
+    report_state: Callable[[str], object],
 ) -> bool:
-    """Return False after a conflict."""
+    """Continue from `progress`, which has `revision`, to the end. Return False after a conflict."""
+
+    def prepare_batch(index: int) -> asyncio.Task[Transaction | None]:
+        return asyncio.create_task(_prepare_batch(metadata, blobs, progress, index))
+
+    first_index = progress.batch_index or 0
+    batches = deque([prepare_batch(first_index)])
+    try:
+        for index in itertools.count(first_index):
+            report_state(f"migrating the metadata, at device {index * _BATCH_SIZE:,}")
+            if (step := await batches.popleft()) is None:
+                break
+            # Only a node whose step has committed prepares batches ahead.
+            while index > first_index and len(batches) < _PREPARED_BATCH_COUNT:
+                batches.append(prepare_batch(index + 1 + len(batches)))
+            comparisons = step.comparisons | {FORMAT_KEY: revision}
+            if not (
+                revision := await metadata.transact(comparisons, step.puts, step.delete_ranges) or 0
+            ):
+                return False
+            if not batches:
+                batches.append(prepare_batch(index + 1))
+    finally:
+        for task in batches:
+            task.add_done_callback(discard_outcome)
+            task.cancel()
+    return await _finish_migration(metadata, Transaction({FORMAT_KEY: revision}), progress)
+
+
+async def _prepare_batch(
+    metadata: MetadataStore, blobs: BlobStore, progress: MetadataFormat, batch_index: int
+) -> Transaction | None:
+    """Return None if the batch has no device."""
     first_number = batch_index * _BATCH_SIZE
     start, end = map(get_device_key, (first_number, first_number + _BATCH_SIZE))
-    transaction = Transaction({FORMAT_KEY: entry.revision})
     if not (entries := await metadata.read_range(start, end)):
-        return await _finish_migration(metadata, transaction, progress)
-    transaction.comparisons |= {item.key: item.revision for item in entries}
-    transaction.delete_ranges.append((start, end))
-    transaction.puts[FORMAT_KEY] = encode_value(replace(progress, batch_index=batch_index + 1))
+        return None
+    puts = {FORMAT_KEY: encode_value(replace(progress, batch_index=batch_index + 1))}
+    transaction = Transaction({item.key: item.revision for item in entries}, puts, [(start, end)])
     if progress.control:  # Otherwise these are of an interrupted restore, which is repeated.
         if entries[-1].key != get_device_key(first_number + len(entries) - 1):
             raise InputError(f"the metadata lacks a device record before {entries[-1].key!r}")
-        values = [convert_record(item.value) for item in entries]
+        values = await asyncio.to_thread(lambda: [convert_record(item.value) for item in entries])
         blob = await write_seed_chunk(metadata, blobs, first_number, values)
         transaction.compare_replicas(blob)
-        transaction.puts[f"{_CHUNK_PREFIX}{batch_index:010}"] = msgspec.msgpack.encode(blob)
-    return await transaction.commit(metadata)
+        puts[f"{_CHUNK_PREFIX}{batch_index:010}"] = msgspec.msgpack.encode(blob)
+    return transaction
 
 
 async def _finish_migration(
