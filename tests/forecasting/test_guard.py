@@ -69,6 +69,14 @@ def test_branch_loses_its_share_but_not_its_correction_against_a_far_better_mode
     assert guard.branch_trust == 1
 
 
+@pytest.mark.parametrize(("model_error", "lowest", "highest"), [(1, 0.1, 0.4), (0.5, 0.8, 1)])
+def test_model_needs_evidence_on_a_device_with_few_bursts(model_error, lowest, highest):
+    history_errors = create_errors(1.2, 1, row_count=2000)
+    history_errors[:, :8] *= 100
+    guard = fit_guard(create_errors(1.2, 1, model_error), AGES, history_errors)
+    assert lowest < guard.shares[-1] <= highest
+
+
 def test_guards_of_one_call_equal_separate_fits():
     errors = create_errors(1.2, 1, 0.9)
     errors[0, 200:300] *= 0.01

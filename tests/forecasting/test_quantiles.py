@@ -58,6 +58,20 @@ def predict_outputs(telemetry, weights, row_count):
     return forecasts, block.predict_distribution(rows, inputs.forecast_inputs).correct(terms)
 
 
+def test_burst_after_a_quiet_day_is_not_forecast_to_last():
+    loads = np.random.default_rng(0).lognormal(0, 0.3, 3_000).astype(np.float32)
+    loads[np.random.default_rng(1).random(3_000) < 0.3] *= 100
+    loads[2_650:] = np.random.default_rng(2).lognormal(-3, 0.3, 350)
+    loads[100:110], loads[-4] = 0.05, 100
+    telemetry = Telemetry(0.0, 300.0, ("load",), loads[:, None])
+    block = Block(
+        replace(CONFIG, target_column="load", feature_columns=("load",)), telemetry, 2_990, loads
+    )
+    assert block.gather_forecast_inputs(np.array([2_995, 2_996])).change_shares.round(
+        1
+    ).tolist() == [0, 1]
+
+
 @pytest.mark.parametrize("seed", range(12))
 def test_statistics_of_a_row_depend_on_no_later_row(seed):
     generator = np.random.default_rng(seed)

@@ -77,7 +77,6 @@ def test_device_without_an_earlier_load_has_no_capacity():
     assert set(score_fleet([idle], Scenario())["congestion"].values()) == {None}
 
 
-@pytest.mark.xfail(strict=True, reason="the distribution is continuous at a repeated load")
 def test_load_that_is_constant_at_the_capacity_is_unlikely_to_exceed_it():
     telemetry, manifest = create_fleet()[0], create_manifest(ForecasterConfig(15_000))
     telemetry.values[:, 0] = capacity = 4

@@ -42,7 +42,9 @@ def compute_change_shares(series: Series, origin_rows: Rows) -> Floats:
         + 1e-30
         for values in (levels, past_changes)
     )
-    shares: Floats = np.square(np.minimum(_MAXIMUM_SQUARE_RATIO * actual, predicted) / predicted)
+    # A burst after a quiet day hardly raises the day's mean, and must not be forecast to last.
+    limits = _MAXIMUM_SQUARE_RATIO * np.maximum(actual, np.square(levels[origin_rows]))
+    shares: Floats = np.square(np.minimum(limits, predicted) / predicted)
     if series.design.target_scale is None:  # Such a day is too small for the fitted scale.
         shares *= np.sqrt(actual) * scaling.deviations[0] > _IDLE_LEVEL
     shares[_find_new_low_levels(series, row_count)[origin_rows]] = 0

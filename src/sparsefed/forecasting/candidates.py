@@ -80,9 +80,11 @@ class CandidateInputs:
         widths = np.where(outputs > -OUTPUT_LIMIT, np.maximum(widths, floors), widths)
         return np.vstack([self.local_candidates, widths])
 
-    def compute_branch_means(self, branch: BranchInputs, network: Network | None) -> Floats:
+    def compute_branch_means(
+        self, branch: BranchInputs, network: Network | None, correction_shares: Floats | float = 1.0
+    ) -> Floats:
         """Return the standardized forecasts of `branch`, which has the same rows."""
-        logs = branch.compute_means(network.correction if network else None)
+        logs = branch.compute_means(network.correction if network else None, correction_shares)
         means = (logs - self.scaling.means[0]) / self.scaling.deviations[0]
         return np.asarray(np.maximum(means, self.network_terms[-1]), np.float32)
 
@@ -143,7 +145,8 @@ class GuardInputs:
             return guards
         newest, ages = np.s_[..., -self.branch_ages.shape[1] :], self.branch_ages.astype(np.float64)
         branch_errors = forecasts.branch_means[newest] - self.targets[newest]
-        return fit_branch_trusts(guards, errors[newest], branch_errors, ages)
+        share = self.history.trained_share if self.cold_start_holdouts is None else 1.0
+        return fit_branch_trusts(guards, errors[newest], branch_errors, ages, share)
 
     def _fit_shares(self, errors: Floats) -> list[Guard]:
         holdouts = self.cold_start_holdouts

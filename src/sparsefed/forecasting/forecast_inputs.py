@@ -61,8 +61,12 @@ class ForecastInputs:
         correction, terms, parts = network.correction if network else None, None, []
         branch_share = correction.branch_share if correction else MAXIMUM_BRANCH_SHARE
         guards = self._select_guards(guards)
-        trusts, correction_trusts = np.array(
-            [(guard.branch_trust, guard.correction_trust) for guard in guards], np.float32
+        trusts, correction_trusts, correction_shares = np.array(
+            [
+                (guard.branch_trust, guard.correction_trust, guard.correction_share)
+                for guard in guards
+            ],
+            np.float32,
         ).T
         for inputs, branch in zip_longest(self.candidates, self.branches):
             mixed = mix_candidates(guards, inputs.compute_candidates(network, batch_size))
@@ -70,7 +74,7 @@ class ForecastInputs:
                 loads = inputs.scaling.restore_target(mixed)
                 terms = branch.compute_mixed_terms(correction, loads, trusts, correction_trusts)
             if branch:
-                means = inputs.compute_branch_means(branch, network)
+                means = inputs.compute_branch_means(branch, network, correction_shares)
                 mixed += branch_share * trusts * (means - mixed)
             parts.append(inputs.scaling.restore_target(mixed))
         forecasts = self.mixture.mix_forecasts(np.array(parts))

@@ -26,12 +26,13 @@ SHORT_HALF_LIFE_ROW_COUNT = 24
 SHORT_TERM_EVIDENCE_MARGIN = 3.0
 SHORT_TERM_RANGE_ROW_COUNT, SHORT_TERM_RANGE_MARGIN = 24, 0.5
 """Short-term shares hold in the range of this many rows, widened by this share at each end."""
-PRIOR_MODEL_SHARES = (0.5, 0.85)
-"""For a history whose error is in a few bursts, and for one whose error is in many rows."""
+PRIOR_MODEL_SHARE = 0.9
+"""For a history whose error is in many rows. See `ErrorStatistics.trained_share`."""
 PRIOR_ROW_COUNT = 30.0
-"""The effective number of such rows that gives the midpoint of `PRIOR_MODEL_SHARES`."""
-MODEL_EVIDENCE_RATE = 0.8
-"""The prior share's logarithm falls by this per standard error that the model loses by."""
+"""The effective number of such rows that gives a confidence of 0.5."""
+FULL_CONFIDENCE = 0.6
+MODEL_EVIDENCE_RATE, MODEL_EVIDENCE_MARGIN = 0.8, 1.0
+"""The logarithm of the loser's share falls at this rate per standard error beyond the margin."""
 PRIOR_STRENGTH = 10.0
 """The relative squared error that is worth a squared distance of 1 from the prior shares."""
 EVIDENCE_RATE = 1.5
@@ -41,10 +42,8 @@ NOISE_FLOOR = 3.0
 COLD_START_MODEL_SHARE = 0.75
 COLD_START_TOLERANCE = 18.0
 """The model's excess squared error that chance explains, in mean rows of the regression."""
-BRANCH_EVIDENCE_MARGIN = 1.0
-"""The standard errors by which the mix with the branch may lose without a lower share."""
 BRANCH_TOLERANCE = 1.3
-"""The same for the branch's squared error, relative to that of the other candidates' mix."""
+"""The branch's squared error, relative to that of the other candidates, that lowers its share."""
 SOURCE_SHARE = 0.05
 """A forecast is not attributed to candidates that together have a smaller share."""
 _SHORT_TERM_ROW_COUNT = 50 * SHORT_HALF_LIFE_ROW_COUNT  # An older weight is a rounding error.
@@ -63,6 +62,8 @@ class Guard:
     """The factor, from 0 to 1, on the fleet's share of the quantile branch."""
     correction_trust: float = 0.0
     """The same on the fleet's correction of the pretrained distribution."""
+    correction_share: float = 1.0
+    """The factor on the fleet's correction of the pretrained mean."""
     valid_range: tuple[float, float] = (-np.inf, np.inf)
     """Of a short-term guard: the standardized loads that its evidence says something about."""
 
@@ -107,6 +108,14 @@ class ErrorStatistics(NamedTuple):
         effective_row_count = squares.sum() ** 2 / (squares @ squares)
         return cls(effective_row_count / (effective_row_count + PRIOR_ROW_COUNT), squares.mean())
 
+    @property
+    def trained_share(self) -> float:
+        """The prior factor on what the fleet has trained.
+
+        If a few bursts carry the error, any change of their forecasts is as likely to harm.
+        """
+        return min(self.confidence / FULL_CONFIDENCE, 1.0)
+
 
 def mix_candidates(guards: Sequence[Guard], candidates: Floats) -> Floats:
     """Return the mix of `candidates[candidate, row]`. `guards` has one for each row, or for all.
@@ -130,7 +139,7 @@ def fit_guards(errors: Floats, ages: _Matrix, history: ErrorStatistics) -> list[
     if history.mean_square == 0:  # The target has never changed.
         return [Guard()] * len(ages)
     values = np.clip(errors, -_ERROR_LIMIT, _ERROR_LIMIT, dtype=np.float64)
-    model_share = float(np.interp(history.confidence, (0, 1), PRIOR_MODEL_SHARES))
+    model_share = PRIOR_MODEL_SHARE * history.trained_share
     shares, evidences = _fit_shares(
         values, np.exp2(-ages / HALF_LIFE_ROW_COUNT), model_share, NOISE_FLOOR * history.mean_square
     )
@@ -152,10 +161,15 @@ def fit_guards(errors: Floats, ages: _Matrix, history: ErrorStatistics) -> list[
 
 
 def fit_branch_trusts(
-    guards: Sequence[Guard], errors: Floats, branch_errors: Floats, ages: _Matrix
+    guards: Sequence[Guard],
+    errors: Floats,
+    branch_errors: Floats,
+    ages: _Matrix,
+    correction_share: float = 1.0,
 ) -> list[Guard]:
     """Return `guards` with their trusts. `branch_errors` are without and with the correction."""
     values = np.clip([*errors, *branch_errors], -_ERROR_LIMIT, _ERROR_LIMIT, dtype=np.float64)
+    used_errors = values[-2] + correction_share * (values[-1] - values[-2])
 
     def fit_trusts(guard: Guard, guard_ages: _Matrix, half_life: float) -> Guard:
         weights, short_term = np.exp2(-guard_ages / half_life), guard.short_term
@@ -163,8 +177,9 @@ def fit_branch_trusts(
         return replace(
             guard,
             short_term=short_term and fit_trusts(short_term, guard_ages, SHORT_HALF_LIFE_ROW_COUNT),
-            branch_trust=_compute_trust(weights, values[-1], own_errors),
+            branch_trust=_compute_trust(weights, used_errors, own_errors),
             correction_trust=_compute_trust(weights, values[-1], values[-2]),
+            correction_share=correction_share,
         )
 
     return [fit_trusts(*pair, HALF_LIFE_ROW_COUNT) for pair in zip(guards, ages, strict=True)]
@@ -172,10 +187,15 @@ def fit_branch_trusts(
 
 def _compute_trust(weights: _Matrix, errors: _Matrix, base_errors: _Matrix) -> float:
     """Return 1, or less if a forecast with `errors` would harm the one with `base_errors`."""
-    evidence = float(_measure_evidence(weights, (errors + base_errors) / 2, base_errors, 0.0))
-    trust = np.exp(-MODEL_EVIDENCE_RATE * max(evidence - BRANCH_EVIDENCE_MARGIN, 0))
+    trust = _compute_share_factors(weights, (errors + base_errors) / 2, base_errors)
     ratio = (weights @ np.square(errors) + 1e-30) / (weights @ np.square(base_errors) + 1e-30)
     return float(trust / max(float(ratio) / BRANCH_TOLERANCE, 1) ** 2)
+
+
+def _compute_share_factors(weights: _Matrix, errors: _Matrix, other_errors: _Matrix) -> _Matrix:
+    """Return 1, or less if `errors` significantly exceed `other_errors`."""
+    evidences = _measure_evidence(weights, errors, other_errors, 0.0)
+    return np.exp(-MODEL_EVIDENCE_RATE * np.maximum(evidences - MODEL_EVIDENCE_MARGIN, 0))
 
 
 def fit_cold_start_guard(errors: Floats, is_held_out: NDArray[np.bool_]) -> Guard:
@@ -216,8 +236,8 @@ def _fit_shares(
     grams = (weights @ products.T).reshape(-1, count, count)
     grams /= (grams[:, 1, 1] + 1e-9 * grams.trace(axis1=1, axis2=2) + 1e-30)[:, None, None]
     persistence, regression = values[:LOCAL_CANDIDATE_COUNT]
-    model_evidences = measure_evidence(values[-1], regression, 0.0)
-    model_shares = model_share * np.exp(-MODEL_EVIDENCE_RATE * model_evidences)
+    model_shares = 1 - (1 - model_share) * _compute_share_factors(weights, regression, values[-1])
+    model_shares *= _compute_share_factors(weights, values[-1], regression)
     model_shares /= np.maximum(grams[:, -1, -1], 1) ** 2  # A few huge errors are never significant.
     priors, evidences = np.zeros((2, len(weights), count))
     priors[:, LOCAL_CANDIDATE_COUNT - 1] = 1 - model_shares

@@ -51,11 +51,11 @@ class BranchInputs:
         statistics = Statistics(*arrays, old.target_scales)
         return BranchInputs(statistics, self.pretrained_outputs[:, indices])
 
-    def compute_means(self, correction: Correction | None) -> Doubles:
-        """Return the forecasts on the log scale of the loss."""
+    def compute_means(self, correction: Correction | None, shares: Floats | float = 1.0) -> Doubles:
+        """Return the forecasts on the log scale of the loss, with `shares` of the correction."""
         statistics, changes = self.statistics, self.pretrained_outputs[0]
         if correction:
-            changes = changes + correction.compute_terms(statistics.inputs)[0]
+            changes = changes + shares * correction.compute_terms(statistics.inputs)[0]
         return np.asarray(statistics.levels[0] + statistics.spreads[0] * changes)
 
     def convert_to_changes(self, loads: Doubles) -> Floats:
