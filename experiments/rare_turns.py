@@ -1,8 +1,6 @@
-"""What rare turns and a settled fleet's slow pace do to learning. See journal/synchronization.md.
+"""What the rules for a large fleet do to learning. See journal/synchronization.md.
 
-    python -m experiments.rare_turns turns SOURCE CACHE --seed 1
-    python -m experiments.rare_turns cohort SOURCE CACHE --seed 1
-    python -m experiments.rare_turns settled SOURCE CACHE --seed 1
+    python -m experiments.rare_turns turns|cohort|settled|expiry|minority SOURCE CACHE --seed 1
 
 SOURCE is `builtin` or a scenario's directory. Training is real, on shell 0. Devices share the
 source's series, so the recipe is that of a fleet with so many devices. Pace and move limits are
@@ -12,6 +10,7 @@ those of 1,000,000 devices.
 import argparse
 import copy
 import json
+import math
 from dataclasses import replace
 from pathlib import Path
 
@@ -25,6 +24,7 @@ from sparsefed.compression.codec import encode_dense
 from sparsefed.forecasting import candidates
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.simulation.scenario.setup import create_recipe_manifest
+from sparsefed.units import SECONDS_PER_DAY
 from tools.learning.compiled import CompiledFederation
 from tools.learning.pool import load_cached_dataset
 
@@ -59,14 +59,15 @@ class LargeFleet(CompiledFederation):
         return round(self.evaluate()["gain"], 2)
 
 
-def create_fleet(arguments: argparse.Namespace, parameter_count: int) -> LargeFleet:
+def create_fleet(arguments, parameter_count: int, device_count: int = 0) -> LargeFleet:
     options = arguments.source, arguments.seed, SERIES_COUNT, 0.75, 1.0
     dataset, pool = load_cached_dataset(arguments.cache, *options)
     config = replace(dataset.config, parameter_count=parameter_count)
     manifest = create_recipe_manifest(config, arguments.seed, SETTINGS.get_recipe())
-    count = len(dataset.training_sets)
+    count = device_count or len(dataset.training_sets)
     fleet = LargeFleet(pool, dataset, manifest, SETTINGS, count, arguments.seed)
-    fleet.set_pace(Pace.NORMAL)
+    if not device_count:
+        fleet.set_pace(Pace.NORMAL)
     return fleet
 
 
@@ -87,7 +88,7 @@ def compare_turns(arguments: argparse.Namespace):
 def compare_cohorts(arguments: argparse.Namespace):
     for size in (125, 500, 2_000, 8_333):
         fleet = create_fleet(arguments, 162_500)
-        yield {"cohort_size": size, "gains": measure_curve(fleet, [10, 30], size, None)}
+        yield {"cohort_size": size, "gains": measure_curve(fleet, [10, 20], size, None)}
 
 
 def compare_settled_paces(arguments: argparse.Namespace):
@@ -110,17 +111,43 @@ def compare_settled_paces(arguments: argparse.Namespace):
         yield {"pace": name, "gains": gains, "daily_bytes": round(contact_count * np.mean(sizes))}
 
 
+def compare_expiry(arguments: argparse.Namespace):
+    """The planner's own fast pace, with and without making up for turns after three rounds."""
+    for round_count in (math.inf, 3):
+        fleet, due_slots, gains = create_fleet(arguments, 162_500, arguments.device_count), {}, {}
+        for slot in range(1, 31):
+            fleet.run_until(slot * fleet.plan.round_seconds / SECONDS_PER_DAY)
+            due_slots = {device: due_slots.get(device, slot) for device in fleet.due_devices}
+            fleet.due_devices = {d for d, due in due_slots.items() if slot + 1 - due < round_count}
+            if slot % 10 == 0:
+                gains[slot] = round(fleet.evaluate()["gain"], 2)
+        yield {"device_count": arguments.device_count, "expires": round_count == 3, "gains": gains}
+
+
+def compare_minorities(arguments: argparse.Namespace):
+    """After 400 versions, a few devices train alone for 8 hours, as after an outage."""
+    for device_count in (6, 12):
+        fleet = create_fleet(arguments, 162_500)
+        gains = measure_curve(fleet, [400], COHORT_SIZE // 2, 20)
+        # At 32 contacts a day, each has 11 turns.
+        gains |= measure_curve(fleet, [400 + 11 * device_count // 3], 3, device_count // 3)
+        yield {"device_count": device_count, "gains": gains}
+
+
 def main() -> None:
     comparisons = {
         "turns": compare_turns,
         "cohort": compare_cohorts,
         "settled": compare_settled_paces,
+        "expiry": compare_expiry,
+        "minority": compare_minorities,
     }
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("comparison", choices=comparisons)
     parser.add_argument("source")
     parser.add_argument("cache", type=Path)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--device-count", type=int, default=4_000, help="for expiry")
     arguments = parser.parse_args()
     candidates.BATCH_SIZE = 256  # Only evaluation uses it.
     for result in comparisons[arguments.comparison](arguments):

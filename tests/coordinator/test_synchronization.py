@@ -86,7 +86,10 @@ async def test_overdue_devices_get_their_download_but_do_not_inflate_the_cohort(
 async def test_device_that_is_two_rounds_late_keeps_its_turn(fleet):
     for _ in range(2):
         await fleet.run_round([])
-    assert len(list_trainers(await fleet.run_round())) == pytest.approx(3 * COHORT_SIZE, abs=1)
+    replies = await fleet.run_round()
+    assert len(list_trainers(replies)) == pytest.approx(3 * COHORT_SIZE, abs=1)
+    wait_seconds = max(reply.next_check_in - reply.time for reply in replies.values())
+    assert wait_seconds < (CONTACT_ROUND_COUNT + 1) * SECONDS_PER_HOUR
 
 
 async def test_device_without_data_is_no_participant_between_its_turns(fleet):

@@ -133,7 +133,9 @@ def advance_due_time(
     had_turn = was_due and _has_turn(context, record)
     if had_turn and record.progress.selected_version is None:
         record = count_turn(record)
-    has_gap = had_turn or (was_due and context.view.budget_share < 1)
+    # With contacts that only download, a skipped slot would exceed the bound on their interval.
+    has_gap = had_turn and schedule.plan.contacts_per_turn == 1
+    has_gap |= was_due and context.view.budget_share < 1
     if has_gap and not _is_joining_new_schedule(context, record):
         # A device that made up for a missed slot skips a regular one that follows too closely.
         gap_seconds = compute_gap_seconds(context, record)

@@ -124,8 +124,7 @@ class ParticipationMonitor:
         """Return False if the latest scan, or the round's updates, show enough contributors."""
         control, scan = view.control, self._fleet.latest
         required_count = compute_required_count(control.participation_peak, now)
-        minimum_seconds = _INTERVAL_SECONDS_PER_DEVICE * sum(control.device_counts.values())
-        is_recent = now < self._availability_scan_time + minimum_seconds
+        is_recent = now < self._availability_scan_time + _get_scan_interval(control)
         if required_count <= control.plan.quorum or is_recent:
             return False
         seal_time = max(now, view.head.deadline or now)
@@ -146,7 +145,7 @@ class ParticipationMonitor:
         ):
             return False
         self._next_peak_scan_time = max(
-            schedule.get_slot_start(slot + 1), now + _INTERVAL_SECONDS_PER_DEVICE * enrolled_count
+            schedule.get_slot_start(slot + 1), now + _get_scan_interval(control)
         )
         raised = _compute_peak(peak, scan, now)
         if raised == peak or raised.required_count != peak.required_count:
@@ -156,8 +155,7 @@ class ParticipationMonitor:
 
     async def _is_scan_due(self, view: ClusterView, publisher: Publisher, now: float) -> bool:
         head, control, elapsed_seconds = view.head, view.control, now - self._scan_time
-        minimum_seconds = _INTERVAL_SECONDS_PER_DEVICE * sum(control.device_counts.values())
-        if head.sealed or control.settings.paused or elapsed_seconds < minimum_seconds:
+        if head.sealed or control.settings.paused or elapsed_seconds < _get_scan_interval(control):
             return False
         can_shorten_round = control.participant_counts and control.settings.round_seconds is None
         if can_shorten_round and elapsed_seconds >= _REDUCED_PLAN_INTERVAL_SECONDS:
@@ -228,6 +226,11 @@ class ParticipationMonitor:
                 round_seconds=control.plan.round_seconds,
             )
         return True
+
+
+def _get_scan_interval(control: Control) -> float:
+    """Return the fewest seconds between two scans for the same trigger."""
+    return _INTERVAL_SECONDS_PER_DEVICE * sum(control.device_counts.values())
 
 
 def _is_suspended(control: Control) -> bool:
