@@ -192,14 +192,14 @@ def test_read_that_overlaps_a_batch_is_repeated(tmp_path, monkeypatch):
 )
 @pytest.mark.parametrize("is_open", [False, True])
 def test_damage_is_never_served(tmp_path, monkeypatch, name, is_open):
-    """A file has a flipped bit, is cut off, or is as old as the last batch's start."""
+    """A file has a flipped bit, is cut off, is random, or is as old as the last batch's start."""
     monkeypatch.setattr("time.sleep", lambda _: None)
     table = load_table(tmp_path)
     earlier = (tmp_path / name).read_bytes()
     apply_writes(table, 2, BATCH)
     expected, files = read_everything(table), {p: p.read_bytes() for p in tmp_path.iterdir()}
     data, generator, detected_count = files[tmp_path / name], random.Random(0), 0
-    variants = [earlier, b"", data[: len(data) // 2]]
+    variants = [earlier, b"", data[: len(data) // 2], generator.randbytes(len(data))]
     for index in generator.sample(range(len(data)), min(len(data), 60)):
         variants.append(flipped := bytearray(data))
         flipped[index] ^= 1 << generator.randrange(8)

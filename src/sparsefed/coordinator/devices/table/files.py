@@ -167,13 +167,18 @@ class TableFiles:
         """The results are not verified."""
         rows = self._rows.read_items(numbers, ROW_BYTES)
         slots = self._slots.read_items(numbers, SLOT_BYTES)
-        overflows = [
-            self._overflow.read(offset, size) if size > 0 else b""
-            for offset, size in map(get_overflow_extent, slots)
-        ]
+        extents = list(map(get_overflow_extent, slots))
+        total_size = sum(size for _, size in {extent for extent in extents if extent[1] > 0})
+        # The sizes in damaged slots could exhaust the memory.
+        if total_size and total_size > self._overflow.get_size():
+            raise TableDamagedError("the slots of the device table are damaged")
+        overflows = [self._overflow.read(*extent) if extent[1] > 0 else b"" for extent in extents]
         return list(zip(rows, slots, overflows, strict=True))
 
     def write_records(self, records: Mapping[int, StoredRecord]) -> None:
+        for _, slot, overflow in records.values():
+            if overflow:
+                self._overflow.write(get_overflow_extent(slot)[0], overflow)
         numbers, start = sorted(records), 0
         rows, slots = ([records[number][part] for number in numbers] for part in range(2))
         for stop, number in enumerate(numbers, 1):
@@ -181,9 +186,6 @@ class TableFiles:
                 self._rows.write(numbers[start] * ROW_BYTES, b"".join(rows[start:stop]))
                 self._slots.write(numbers[start] * SLOT_BYTES, b"".join(slots[start:stop]))
                 start = stop
-        for _, slot, overflow in records.values():
-            if overflow:
-                self._overflow.write(get_overflow_extent(slot)[0], overflow)
 
     def read_rows(self, numbers: range) -> tuple[NDArray[Any], list[int]]:
         """Return the rows, and the numbers of those whose checksum is wrong."""

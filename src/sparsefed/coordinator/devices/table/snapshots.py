@@ -81,7 +81,8 @@ class TableSnapshot:
         digest = 0
         for start in range(0, self.record_count, CHUNK_SIZE):
             numbers = range(start, min(start + CHUNK_SIZE, self.record_count))
-            records = self._files.read_records(numbers)
+            with self._explain_damage():
+                records = self._files.read_records(numbers)
             # A record that was overwritten during that read has been saved before.
             self._read_undo_file(start)
             for number in self._earlier_records.keys() & numbers:
