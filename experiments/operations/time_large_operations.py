@@ -69,15 +69,13 @@ def write_inventory(path: Path, device_count: int) -> None:
 
 
 def time_reads(cluster: LocalCluster) -> None:
-    for _ in range(3):
-        time.sleep(10)  # Each round needs a new scan.
-        time_command(cluster, "status")
+    time_command(cluster, "status")
     fleet, status = (client := cluster.create_operator_client()).get_fleet(), client.get_status()
     print(f"The totals are {status.time - fleet.time:.1f} s old: {fleet.total.activities}")
     for arguments in (["--json"], ["--sites"], ["--site", "site-90"], ["--device", "benchmark-9"]):
         time_command(cluster, "status", *arguments)
-    for query in ("", "", "view=sites", "site=site-90", "condition=never_seen", "search=mark-77"):
-        time.sleep(0 if query else 10)
+    time.sleep(20)  # The first page needs a new scan.
+    for query in ("", "view=sites", "site=site-90", "condition=never_seen", "search=mark-77"):
         time_page(cluster, query)
 
 
@@ -104,8 +102,9 @@ def main() -> None:
                 while load.poll() is None and client.get_status().device_count < count:
                     time.sleep(1)
                 print(f"{time.monotonic() - start_time:7.2f} s enrollment", flush=True)
-                time.sleep(60)
-                time_reads(cluster)
+                for _ in range(3):
+                    time.sleep(30)
+                    time_reads(cluster)
             finally:
                 load.terminate()
 
