@@ -53,6 +53,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Owners for the coordinator's state](state-owners.md)
 - [The record log](record-log.md)
 - [A model of the record log](record-log-model.md)
+- [The device table, compact records and the totals](device-table.md)
 - [A quorum and pace that follow participation](participation.md)
 - [Cluster time](cluster-time.md)
 - [Epochs, the model digest and enrollments](epochs.md)

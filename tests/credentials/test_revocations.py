@@ -181,7 +181,7 @@ async def test_devices_that_an_earlier_release_has_revoked_are_recorded(tmp_path
     harness = await CoordinatorHarness.create(tmp_path)
     await harness.change_record(harness.devices[1], revoked=True)
     config = SimpleNamespace(directory=tmp_path)
-    task = asyncio.create_task(maintain_revocation_files(config, harness.context.metadata))
+    task = asyncio.create_task(maintain_revocation_files(config, harness.context))
     try:
         await asyncio.to_thread(wait_until, lambda: load_pages(config))
     finally:

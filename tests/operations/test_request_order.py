@@ -43,6 +43,7 @@ ROUTES_WITHOUT_CHANGES = {
     "POST /v1/devices/status",
     "POST /v1/devices/records",
     "POST /v1/backups/{id}/blobs",
+    "POST /v1/backups/{id}/devices",
     "PUT /v1/backups/{id}",  # It only delays garbage collection, for a limited time.
     "POST /v1/simulation/finish-window",  # It names the window that it ends.
 }
@@ -50,6 +51,7 @@ RESTORE_ROUTES = [
     "POST /v1/restore/begin",
     "POST /v1/restore/{id}/blobs",
     "POST /v1/restore/{id}/entries",
+    "POST /v1/restore/{id}/records",
     "POST /v1/restore/finish",
 ]
 
