@@ -10,9 +10,9 @@ from itertools import pairwise
 import pytest
 from aetcd.rpc import rpc_pb2
 
-from sparsefed.cluster.config.cluster_config import create_operator_client
 from sparsefed.cluster.etcd import database_file, monitor
 from sparsefed.cluster.node.runtime import Node
+from sparsefed.coordinator.migration.devices import get_device_key
 from sparsefed.coordinator.migration.split_keys import list_split_keys
 from sparsefed.storage.etcd_history import is_history_outvoted
 from sparsefed.storage.etcd_store import EtcdStore
@@ -150,10 +150,11 @@ async def test_verification_resumes_after_faults_and_skips_no_key(cluster, monke
 
 
 async def test_split_ranges_are_small_and_a_flip_at_their_boundary_is_found(cluster):
-    with create_operator_client(cluster.config) as operator:
-        operator.enroll_devices((f"ap-{index**2}", "site", 128) for index in range(21_000))
     async with connect_etcd(cluster) as client:
         store, member = EtcdStore(client), Member(cluster, client, "node0")
+        for start in range(0, 21_000, 1000):  # As an earlier release has stored its devices.
+            puts = {get_device_key(n): b"record %d" % n**2 for n in range(start, start + 1000)}
+            await retry_until_available(lambda puts=puts: store.transact({}, puts))
         split_keys = await retry_until_available(lambda: list_split_keys(store))
         entries = await retry_until_available(lambda: store.read_range(*ALL_KEYS))
         keys = [entry.key for entry in entries]
