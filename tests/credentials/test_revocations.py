@@ -15,7 +15,7 @@ from sparsefed.cluster.config.revocation_files import list_page_paths, load_page
 from sparsefed.cluster.rotation.revocation_sync import maintain_revocation_files
 from sparsefed.coordinator.devices.revocations import decode_pages
 from sparsefed.operations.client import OperatorClient
-from sparsefed.operations.enrollment import LARGE_BATCH_SIZE, EnrollmentRequest, InventoryRow
+from sparsefed.operations.enrollment import EnrollmentRequest, InventoryRow
 from sparsefed.protocol.credentials import compute_factory_key_digest
 from sparsefed.protocol.messages import FactoryEnrollment
 from tests.support.backups import call_after_request, lose_all_disks
@@ -190,8 +190,10 @@ async def test_devices_that_an_earlier_release_has_revoked_are_recorded(tmp_path
     assert [item.device_number for item in decode_pages(load_pages(config))] == [1]
 
 
-def test_refused_row_of_a_later_batch_changes_nothing(cluster, tmp_path):
-    rows = [(f"ap{index}", "Oslo", 128, f"{index:032}") for index in range(LARGE_BATCH_SIZE + 1)]
+def test_refused_row_of_a_later_batch_changes_nothing(cluster, tmp_path, monkeypatch):
+    for module in ("client", "access.provisioning"):
+        monkeypatch.setattr(f"sparsefed.operations.{module}.LARGE_BATCH_SIZE", 4)
+    rows = [(f"ap{index}", "Oslo", 128, f"{index:032}") for index in range(5)]
     cluster.read_output("provision", "--inventory", write_inventory(cluster, rows))
     *moved_rows, (device_id, site, tier, key) = [(row[0], "Lima", *row[2:]) for row in rows]
 

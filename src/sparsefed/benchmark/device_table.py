@@ -10,7 +10,7 @@ from sparsefed.benchmark.sites import get_device_id, get_site_name
 from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
 from sparsefed.operations.client import OperatorClient
-from sparsefed.operations.enrollment import LARGE_BATCH_SIZE, EnrollmentRequest, InventoryRow
+from sparsefed.operations.enrollment import EnrollmentRequest, InventoryRow
 from sparsefed.protocol.messages import Identity, PartialDownload, ShellProgress
 from sparsefed.protocol.tiers import TIERS, get_shell_count
 
@@ -47,8 +47,9 @@ class DeviceTable:
 
     def enroll_devices(self, client: OperatorClient, site_indices: Numbers) -> None:
         """Enroll the next devices, one for each of `site_indices`."""
-        for start in range(0, len(site_indices), LARGE_BATCH_SIZE):
-            sites = site_indices[start : start + LARGE_BATCH_SIZE].tolist()
+        batch_size = client.send_enrollment(EnrollmentRequest([])).maximum_batch_size
+        for start in range(0, len(site_indices), batch_size):
+            sites = site_indices[start : start + batch_size].tolist()
             numbers = range(self.enrolled_count, self.enrolled_count + len(sites))
             rows = [
                 InventoryRow(get_device_id(number), get_site_name(site), TIERS[number % len(TIERS)])

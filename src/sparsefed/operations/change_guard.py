@@ -26,10 +26,12 @@ from sparsefed.coordinator.state.records import (
     get_change_key,
 )
 from sparsefed.operations.connection import LAST_CHANGE_HEADER
-from sparsefed.storage.metadata import KeyRange, MetadataStore, get_key_range, get_prefix_end
+from sparsefed.storage.metadata import KeyRange, MetadataStore, get_prefix_end
 from sparsefed.storage.store_wrapper import StoreWrapper
 
 RETAINED_CHANGE_COUNT = 1024
+# An entry takes 18 bytes per subject, so a larger one keeps fewer: about 37 MB in all.
+_RETAINED_SUBJECT_COUNT = 2000 * RETAINED_CHANGE_COUNT
 FIRST_ID = "0-0"
 CONNECTION_CHANGE_ID = web.RequestKey[Awaitable[str]]("connection_change_id")
 """The ID of a change that precedes the request, from `connection_order`."""
@@ -162,7 +164,8 @@ class ChangeGuard(StoreWrapper):
         change_id = f"{number}-{secrets.token_hex(8)}"
         change = Change(previous_id, self._value_hashes, self._group)
         puts = {get_change_key(number): encode_value(change), LAST_CHANGE_KEY: change_id.encode()}
-        return change_id, puts, [get_key_range(get_change_key(number - RETAINED_CHANGE_COUNT))]
+        count = min(RETAINED_CHANGE_COUNT, _RETAINED_SUBJECT_COUNT // len(self._value_hashes))
+        return change_id, puts, [(CHANGE_PREFIX, get_change_key(max(number - count + 1, 0)))]
 
     async def _read_later_changes(self, last_id: str) -> list[Change]:
         observed_number = _parse_number(self._observed_id or FIRST_ID)
@@ -173,8 +176,8 @@ class ChangeGuard(StoreWrapper):
             changes = [decode_value(Change, entry.value) for entry in entries]
         if not changes or changes[0].previous_id != self._observed_id:
             raise web.HTTPConflict(
-                text=f"the cluster was restored or had over {RETAINED_CHANGE_COUNT:,} changes "
-                f"since this request began. {_REMEDY}"
+                text="the cluster was restored or had too many changes since this request began. "
+                + _REMEDY
             )
         return changes
 

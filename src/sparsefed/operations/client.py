@@ -32,6 +32,7 @@ from sparsefed.operations.connection import (
 from sparsefed.operations.device_status import DevicePage, DeviceStatus
 from sparsefed.operations.enrollment import (
     BATCH_SIZE,
+    LARGE_BATCH_SIZE,
     EnrollmentRequest,
     EnrollmentResponse,
     InventoryRow,
@@ -182,7 +183,7 @@ class OperatorClient:
         """
         inventory = deduplicate_inventory(map(InventoryRow._make, rows))
         credentials = {}
-        batches = _split_batches(interleave_sites(inventory))
+        batches = _split_batches(interleave_sites(inventory), LARGE_BATCH_SIZE)
         requests = [
             EnrollmentRequest(
                 batch,
@@ -346,5 +347,5 @@ def _create_credentials(
     }
 
 
-def _split_batches(items: list[ItemT]) -> Iterator[list[ItemT]]:
-    return (items[start : start + BATCH_SIZE] for start in range(0, len(items), BATCH_SIZE))
+def _split_batches(items: list[ItemT], size: int = BATCH_SIZE) -> Iterator[list[ItemT]]:
+    return (items[start : start + size] for start in range(0, len(items), size))

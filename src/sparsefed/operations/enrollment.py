@@ -3,6 +3,7 @@
 import asyncio
 from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Annotated, NamedTuple, Self
@@ -42,14 +43,16 @@ from sparsefed.protocol.credentials import (
 )
 from sparsefed.protocol.messages import DIGEST_BYTES, compute_digest
 from sparsefed.protocol.tiers import TIERS
-from sparsefed.storage.metadata import Entry, MetadataStore
+from sparsefed.storage.metadata import Entry, MetadataStore, MetadataUnavailableError
 
 BATCH_SIZE = 1000
 """The devices of one request."""
-LARGE_BATCH_SIZE = 2 * BATCH_SIZE
-"""The same for an enrollment."""
+LARGE_BATCH_SIZE = 16_000
+"""The same for an enrollment. Each has about 15 sequential round trips, which this amortizes."""
+MAXIMUM_REQUEST_BYTES = 2048 * LARGE_BATCH_SIZE
 MAXIMUM_NAME_BYTES = 80
 
+_GUESSED_ROW_COUNT = 100
 _BATCH_LIMIT = msgspec.Meta(max_length=LARGE_BATCH_SIZE)
 _Digest = Annotated[bytes, msgspec.Meta(min_length=DIGEST_BYTES, max_length=DIGEST_BYTES)]
 
@@ -131,6 +134,8 @@ class EnrollmentResponse(msgspec.Struct, frozen=True):
     site_daily_bytes: dict[str, int] = {}
     """Of the sites that have their own budget."""
     accepts_large_batches: bool = True
+    maximum_batch_size: int = 2000
+    """Of this node. The default is that of 0.3.1."""
     reused_key_ids: list[str] = []
     """The devices that the request gives the factory key of a revoked one."""
     retired_secret_digests: dict[str, tuple[bytes, ...]] = {}
@@ -241,7 +246,7 @@ class Registrar:
         metadata = metadata or self._context.metadata
         batches: list[Sequence[InventoryRow]] = [deduplicate_inventory(request.devices)]
         secrets: dict[str, IssuedSecret] = {}
-        async with self._lock:
+        async with nullcontext() if self._adds_no_device(request) else self._lock:
             while batches:
                 result = await self._try_enroll(batches.pop(0), request, metadata)
                 batches[:0] = result.remaining_batches
@@ -259,6 +264,14 @@ class Registrar:
             lambda record: record.replace_enrollment(revoked=True),
             partial(_record_revocations, epoch_id),
         )
+
+    def _adds_no_device(self, request: EnrollmentRequest) -> bool:
+        """A guess from the node's table. A wrong one only costs a conflict."""
+        with suppress(MetadataUnavailableError):
+            device_ids = {row.device_id for row in request.devices[:_GUESSED_ROW_COUNT]}
+            is_known = len(self._context.log.table.find_by_ids(device_ids)) >= len(device_ids)
+            return request.is_dry_run or (is_known and not request.replace_revoked)
+        return False
 
     async def _try_enroll(
         self, rows: Sequence[InventoryRow], request: EnrollmentRequest, metadata: MetadataStore
@@ -281,8 +294,10 @@ class Registrar:
         revoked_digests |= request.revoked_key_digests
         epoch_id = results.get_result(context.model.epoch).epoch_id
         batch = _EnrollmentBatch(view, epoch_id, results.get_result(SECRETS_QUERY), revoked_digests)
-        for row in rows:
+        for count, row in enumerate(rows, 1):
             batch.add_row(row, known.get(row.device_id), request)
+            if count % BATCH_SIZE == 0:
+                await asyncio.sleep(0)  # The leader shares this event loop.
         if request.is_dry_run:
             return _EnrollmentResult({}, batch.report)
         transaction = batch.create_transaction(context)

@@ -38,6 +38,8 @@ from sparsefed.operations.connection import LAST_CHANGE_PATH
 from sparsefed.operations.device_search import search_devices
 from sparsefed.operations.device_status import DevicePage, describe_device
 from sparsefed.operations.enrollment import (
+    LARGE_BATCH_SIZE,
+    MAXIMUM_REQUEST_BYTES,
     EnrollmentReport,
     EnrollmentRequest,
     EnrollmentResponse,
@@ -153,19 +155,23 @@ class OperatorHandlers:
         return create_json_response(version)
 
     async def enroll_devices(self, request: web.Request) -> web.Response:
-        body = await read_json_body(request, EnrollmentRequest)
+        large_request = request.clone(client_max_size=MAXIMUM_REQUEST_BYTES)
+        body = await read_json_body(large_request, EnrollmentRequest)
         assignments, report = assign_devices(body.describe_devices()), EnrollmentReport()
         async with guard_change(
             request, self._context.metadata, assignments, "enrollment"
         ) as guard:
             secrets = await self._registrar.enroll(body, guard, report)
-        view, results = await read_view_with(self._context, [SECRETS_QUERY])
+        (view, results), addresses = await asyncio.gather(
+            read_view_with(self._context, [SECRETS_QUERY]), self._node.list_device_addresses()
+        )
         cluster_secrets = results.get_result(SECRETS_QUERY)
         if not body.is_dry_run:
             _logger.info("devices_enrolled", device_count=len(secrets), caller=request.remote)
         response = EnrollmentResponse(
             secrets=secrets,
-            addresses=await self._node.list_device_addresses(),
+            addresses=addresses,
+            maximum_batch_size=LARGE_BATCH_SIZE,
             authority_certificate=self._node.device_authority_certificate,
             day=view.clock.day,
             daily_bytes=view.control.plan.daily_bytes,

@@ -39,6 +39,8 @@ from sparsefed.coordinator.state.view import ClusterView
 
 # A scan takes about 20 microseconds per device, so scans take at most about 2% of the time.
 _INTERVAL_SECONDS_PER_DEVICE = 0.001
+# A larger fleet's scan is compiled, and takes about 2 s with 10,000,000 devices.
+_MAXIMUM_INTERVAL_SECONDS = 120.0
 _REGULAR_INTERVAL_ROUND_COUNT = 16
 _SURPLUS_FACTOR = 2
 # Before this many aborts, a missing upload or check-in is taken for a transient fault.
@@ -230,7 +232,8 @@ class ParticipationMonitor:
 
 def _get_scan_interval(control: Control) -> float:
     """Return the fewest seconds between two scans for the same trigger."""
-    return _INTERVAL_SECONDS_PER_DEVICE * sum(control.device_counts.values())
+    seconds = _INTERVAL_SECONDS_PER_DEVICE * sum(control.device_counts.values())
+    return min(seconds, _MAXIMUM_INTERVAL_SECONDS)
 
 
 def _is_suspended(control: Control) -> bool:
