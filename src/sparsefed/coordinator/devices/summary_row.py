@@ -5,8 +5,8 @@ minute. A row derives from its record, and is never read back into one. A change
 stored format. See journal/device-table.md.
 """
 
-import functools
 import struct
+from operator import attrgetter
 from typing import TYPE_CHECKING, Annotated, NamedTuple, get_args
 
 import numpy as np
@@ -101,6 +101,9 @@ class SummaryRow(NamedTuple):
     """From `find_sent_version`, or else `held_version`."""
 
 
+_get_surge_fields = attrgetter(
+    "arrival_day", "minute_count", "onset_count", "flagged_onset_count", "false_alarm_count"
+)
 _CODES = {name: get_args(hint)[1] for name, hint in SummaryRow.__annotations__.items()}
 _STRUCT = struct.Struct("<" + "".join(_CODES.values()))
 _MAXIMUMS = [None if code == "d" else int(np.iinfo(code).max) for code in _CODES.values()]
@@ -167,31 +170,13 @@ def encode_summary(record: "DeviceRecord") -> bytes:
         progress.acknowledged_version or (receipt.base_version if is_zero_update else 0),
         agent.faults & 0xFFFF,
         reason,
-        NO_PERCENT
-        if not surges or surges.regression_percent is None
-        else surges.regression_percent,
+        _encode_percent(surges.regression_percent) if surges else NO_PERCENT,
         *contact_fields,
         transfer_bytes,
-        *(
-            (
-                report.version,
-                report.percent,
-                NO_PERCENT if report.regression_percent is None else report.regression_percent,
-            )
-            if report
-            else (0, NO_PERCENT, NO_PERCENT)
-        ),
-        *(
-            (
-                surges.arrival_day,
-                surges.minute_count,
-                surges.onset_count,
-                surges.flagged_onset_count,
-                surges.false_alarm_count,
-            )
-            if surges
-            else (0, 0, 0, 0, 0)
-        ),
+        report.version if report else 0,
+        report.percent if report else NO_PERCENT,
+        _encode_percent(report.regression_percent) if report else NO_PERCENT,
+        *(_get_surge_fields(surges) if surges else (0, 0, 0, 0, 0)),
         contact_version,
         sent_version,
     )
@@ -205,7 +190,6 @@ def summarize_record(record: "DeviceRecord") -> SummaryRow:
     return SummaryRow._make(_STRUCT.unpack(encode_summary(record)))
 
 
-@functools.lru_cache(4096)
 def hash_site(name: str) -> int:
     return xxhash.xxh3_64_intdigest(name.encode(errors="surrogatepass"))
 
@@ -229,6 +213,10 @@ def find_sent_version(record: "DeviceRecord", contact: "Contact") -> int | None:
         record, contact
     )
     return version if is_sent else None
+
+
+def _encode_percent(percent: int | None) -> int:
+    return NO_PERCENT if percent is None else percent
 
 
 def _clamp_value(value: float, maximum: int | None) -> float:
