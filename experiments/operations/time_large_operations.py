@@ -90,7 +90,7 @@ def main() -> None:
         if not arguments.contacts_per_second:
             write_inventory(directory / "inventory.csv", count)
             time_command(cluster, "provision", "--inventory", directory / "inventory.csv")
-            time.sleep(30 if count > 50_000 else 0)  # A node prepares its first scan.
+            time.sleep(30 if count > 150_000 else 0)  # A node prepares its first scan.
             time_reads(cluster)
             return
         options = [f"--attach={directory}", "--duration-seconds=3600", "--training-share=0.1"]

@@ -14,12 +14,14 @@ RECORD = records.DeviceRecord(records.Enrollment("a", "b", 128, 0)).replace_prog
 )
 
 
-def test_stored_fields_are_stable():
+def test_stored_record_stays_readable():
     value = encode_record(RECORD)
 
-    assert value[SUMMARY_BYTES:] == bytes.fromhex(
-        "969fa161a162cc8000c200c000c0c000c400c0c2c29c000000000000c2000000c200930000009ec0c0c09500c40000c000930191970001020009090700ff0000c0c0c0c0c0c20080"
+    fields = bytes.fromhex(
+        "969fa161a162cc8000c200c000c0c000c400c0c2c29c000000000000c2000000c200930000009ec0"
+        "c0c09500c40000c000930191970001020009090700ff0000c0c0c0c0c0c20080"
     )
+    assert decode_record(value[:SUMMARY_BYTES] + fields) == RECORD
     assert value[NAME_HASHES] == hash_device_id("a").to_bytes(8, "little")
     assert decode_record(value) == RECORD
     assert decode_record(value).progress.transfer.list_parts() == (PART,)

@@ -2,8 +2,7 @@
 
 One value holds all parts, so a charge and its verdict commit together. A record changes only by
 compare-and-swap, and is never deleted. It is decoded for one model, so a decision about that model
-cannot read another's receipt or transfer. The last fields of a part are omitted while they have
-their defaults, so a default never changes.
+cannot read another's receipt or transfer.
 """
 
 from collections.abc import Iterable
@@ -19,7 +18,7 @@ from sparsefed.protocol.credentials import compute_location_digest
 from sparsefed.protocol.messages import DEFAULT_MODEL_ID, Part, Reason, Verdict
 
 
-class Enrollment(Record, frozen=True, gc=False, omit_defaults=True):
+class Enrollment(Record, frozen=True, gc=False):
     """Who the device is, and which secrets are its own."""
 
     device_id: str
@@ -53,7 +52,7 @@ class Enrollment(Record, frozen=True, gc=False, omit_defaults=True):
         return self.location_digest or compute_location_digest(self.device_id, self.site)
 
 
-class Ledger(Record, frozen=True, gc=False, omit_defaults=True):
+class Ledger(Record, frozen=True, gc=False):
     """One device's charges on `day`, for all models."""
 
     day: int = 0
@@ -188,7 +187,7 @@ class Quarantine(Record, frozen=True, gc=False):
     """The turns to skip in any case. A site's settings or a slower pace make turns rarer."""
 
 
-class ModelProgress(Record, frozen=True, gc=False, omit_defaults=True):
+class ModelProgress(Record, frozen=True, gc=False):
     """A device's part in the training of one model."""
 
     due_time: float | None = None
@@ -216,7 +215,7 @@ class ModelProgress(Record, frozen=True, gc=False, omit_defaults=True):
 _NO_PROGRESS = ModelProgress()
 
 
-class DeviceRecord(Record, frozen=True, gc=False, omit_defaults=True):
+class DeviceRecord(Record, frozen=True, gc=False):
     """A device's record, with the progress of `model_id` selected."""
 
     FORMAT_VERSION: ClassVar[bytes] = bytes([FORMAT_VERSION])

@@ -39,7 +39,7 @@ from sparsefed.coordinator.state.view import ClusterView
 
 # A scan takes about 20 microseconds per device, so scans take at most about 2% of the time.
 _INTERVAL_SECONDS_PER_DEVICE = 0.001
-# A larger fleet's scan is compiled, and takes about 2 s with 10,000,000 devices.
+# A scan of a larger fleet takes no longer, because it is compiled.
 _MAXIMUM_INTERVAL_SECONDS = 120.0
 _REGULAR_INTERVAL_ROUND_COUNT = 16
 _SURPLUS_FACTOR = 2

@@ -22,8 +22,8 @@ from sparsefed.coordinator.state.view import ClusterView
 
 ResultT = TypeVar("ResultT")
 
-COMPILED_DEVICE_COUNT = 50_000
-"""From here on, a scan in Python would take about a second."""
+COMPILED_DEVICE_COUNT = 150_000
+"""From here on, three scans in Python take as long as compiling: about 5 s."""
 # A page occupies the event loop, which the leader shares, for about 15 ms.
 _PAGE_SIZE, _COMPILED_PAGE_SIZE = 1024, 32_768
 # The alarm counts of a sampled fleet take most of a second to read, and cover a week.
