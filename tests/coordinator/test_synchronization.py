@@ -111,9 +111,9 @@ async def test_quarantine_counts_turns_and_not_downloads(fleet):
 
 async def test_replies_spread_boots_and_the_retries_of_downloads(fleet, monkeypatch):
     assert {reply.boot_spread_seconds for reply in fleet.replies.values()} == {0}
-    monkeypatch.setattr(decision, "_SPARE_CONTACT_RATE", 0.002)
+    monkeypatch.setattr(decision, "_SPARE_CONTACT_RATE", 0.0005)
     for device, reply in (await fleet.run_round()).items():
         record = await fleet.harness.read_record(device)
         round_count = 2 if record.progress.is_download_only else 1
-        assert reply.boot_spread_seconds == DEVICE_COUNT / 5 / 0.002
+        assert reply.boot_spread_seconds == DEVICE_COUNT / 5 / (4 * 0.0005)
         assert reply.round_seconds == round_count * SECONDS_PER_HOUR

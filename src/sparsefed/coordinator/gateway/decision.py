@@ -2,7 +2,7 @@
 
 import math
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cache, cached_property
 from typing import Any, NamedTuple
 
 from sparsefed.coordinator.devices.records import DeviceRecord
@@ -10,14 +10,21 @@ from sparsefed.coordinator.downloads.rollbacks import NONE_REJECTED, RejectedVer
 from sparsefed.coordinator.state.cluster_time import get_day_end
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.model.manifest import Manifest
+from sparsefed.process.cores import count_usable_cores
 from sparsefed.protocol.messages import Reply
 from sparsefed.protocol.tiers import get_shell_count
 
 # The share of the fleet that one power cut is assumed to affect. Gateways shed a larger storm.
 _REGION_SHARE = 0.2
-# Contacts per second and node: half of what a node with 4 cores serves.
-_SPARE_CONTACT_RATE = 500
+# Contacts per second and core: half of what a node serves. More than 4 cores are not counted on.
+_SPARE_CONTACT_RATE = 125
+_MAXIMUM_CORE_COUNT = 4
 _MINIMUM_BOOT_SPREAD_SECONDS = 15  # An agent's own spread is a quarter of a round.
+
+
+@cache
+def _count_node_cores() -> int:
+    return min(count_usable_cores(), _MAXIMUM_CORE_COUNT)
 
 
 class Decision(NamedTuple):
@@ -51,8 +58,14 @@ class RequestContext:
     @cached_property
     def boot_spread_seconds(self) -> int:
         """The time in which the nodes can serve a region that boots at once, or 0 if negligible."""
-        device_count = _REGION_SHARE * sum(self.view.control.device_counts.values())
-        seconds = device_count / (_SPARE_CONTACT_RATE * max(len(self.view.clock.boots), 1))
+        clock, device_count = self.view.clock, sum(self.view.control.device_counts.values())
+        # A simulation must not depend on its host.
+        core_count = _MAXIMUM_CORE_COUNT if clock.window else _count_node_cores()
+        seconds = (
+            _REGION_SHARE
+            * device_count
+            / (_SPARE_CONTACT_RATE * core_count * max(len(clock.boots), 1))
+        )
         return round(seconds) if seconds >= _MINIMUM_BOOT_SPREAD_SECONDS else 0
 
     def get_shell_count(self, record: DeviceRecord) -> int:
