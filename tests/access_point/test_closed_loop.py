@@ -7,7 +7,6 @@ packet and the wide one all, so no result depends on the machine's speed.
 import io
 import json
 import subprocess
-import time
 
 import numpy as np
 import pytest
@@ -32,6 +31,7 @@ MANIFEST = create_manifest(ForecasterConfig(15_000, "load", ("load",)))
 INTERVAL, CAPACITY, IDLE_LOAD, BURST_LOAD = 10, 100, 15, 300
 BURST_ROW_COUNT, BURST_FRAME_COUNT = 4, 200
 PAST_ROW_COUNT, ROW_COUNT = 200, 70
+START_TIME = 4 * 10**9  # Old rows would decide no width.
 RATES = {"narrow": 1_000, "wide": 10**9}  # In bytes per second.
 
 
@@ -51,7 +51,7 @@ def read_qdisc():
 class Loop:
     def __init__(self, path, widening, hold_row_count):
         self._path, self._widening, self._row = path, widening, 0
-        self._start_time, self._output = INTERVAL * (time.time() // INTERVAL), io.StringIO()
+        self._output = io.StringIO()
         hook = HookRunner(str(HOOK_DIRECTORY / "set-tc-rate"), self.get_uptime, 10**6)
         policy = WidthPolicy(CAPACITY, hold_row_count * INTERVAL)
         self._control = WidthControl(policy, hook, self.get_uptime)
@@ -61,7 +61,7 @@ class Loop:
 
     def append_row(self, load):
         with self._path.open("a") as file:
-            print(self._start_time + self.get_uptime(), load, sep=",", file=file)
+            print(START_TIME + self.get_uptime(), load, sep=",", file=file)
         self._row += 1
 
     def run(self, is_burst):
@@ -106,3 +106,11 @@ def test_forecast_drops_under_half_of_the_packets_of_recurring_bursts(tmp_path):
     reactive_wide_count, reactive_drop_count = run_loop(tmp_path, starts, "reactive", 8.5)
     assert wide_count <= reactive_wide_count < ROW_COUNT * 0.6
     assert drop_count < reactive_drop_count / 2
+
+
+def test_forecast_is_no_worse_on_bursts_without_a_pattern(tmp_path):
+    starts = (BURST_ROW_COUNT + np.random.default_rng(1).exponential(12, 40)).cumsum()
+    wide_count, drop_count = run_loop(tmp_path, starts, "forecast", 1.5)
+    reactive_wide_count, reactive_drop_count = run_loop(tmp_path, starts, "reactive", 3.5)
+    assert wide_count <= reactive_wide_count
+    assert 0 < drop_count < reactive_drop_count + BURST_FRAME_COUNT / 2
