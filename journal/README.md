@@ -42,6 +42,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The wire meter](wire-meter.md)
 - [No contact without its worst case](worst-case-contacts.md)
 - [Restored meters, clones and second agents](restored-meters.md)
+- [Hedged requests](hedging.md)
 - [The sparse codec](sparse-codec.md)
 - [Memory and flash on the device](device-memory-and-flash.md)
 - [Flash writes](flash-writes.md)
@@ -61,6 +62,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [When a new release's formats may be used](release-gate.md)
 - [Partitions, late seals and slow quorums](failover.md)
 - [Takeovers, wasted uploads and slow disks at full load](takeover.md)
+- [The standby and the lease](standby.md)
 - [Overload](overload.md)
 - [Limits on slow and idle connections](connection-limits.md)
 
