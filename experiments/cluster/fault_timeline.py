@@ -13,7 +13,7 @@ import numpy as np
 from sparsefed.benchmark.leader_fault import LeaderFault
 from sparsefed.cli.main import main
 
-INTERVALS = ((-2, -1.5), (0, 0.2), (0.2, 0.5), (0.5, 1), (1, 2), (2, 10))
+INTERVALS = ((-2, -1.5), (0, 0.3), (0.3, 1), (1, 10))
 EVENTS = ("sealed", "overdue", "published", "acquired", "slow", "isolation", "saturated")
 summarize_fault = LeaderFault.summarize_fault
 
@@ -40,13 +40,15 @@ def print_events(fault):
             if names:
                 seconds = datetime.datetime.fromisoformat(record["timestamp"]).timestamp()
                 events.append((seconds - fault_time, names[0]))
-    print(*(f"{seconds:.2f} {name}" for seconds, name in sorted(events) if -14 < seconds < 12))
+    print(*(f"{seconds:.2f} {name}" for seconds, name in sorted(events) if -3 < seconds < 9))
 
 
 def print_timeline(fault, contacts):
     print_latencies(fault, contacts)
     print_events(fault)
-    return summarize_fault(fault, contacts)
+    figures = summarize_fault(fault, contacts)
+    print(*(f"{name[6:9]} {value or 0:.2f}" for name, value in figures.items()), flush=True)
+    return figures
 
 
 LeaderFault.summarize_fault = print_timeline
