@@ -51,5 +51,6 @@ def print_timeline(fault, contacts):
     return figures
 
 
-LeaderFault.summarize_fault = print_timeline
-sys.exit(main(["bench", "fleet", *sys.argv[1:]]))
+if __name__ == "__main__":
+    LeaderFault.summarize_fault = print_timeline
+    sys.exit(main(["bench", "fleet", *sys.argv[1:]]))
