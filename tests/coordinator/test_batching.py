@@ -85,16 +85,18 @@ def test_clients_that_wait_for_each_response_are_hardly_delayed(clock, client_co
     assert total_delay <= delay_share * 100
 
 
-def test_delay_is_short_only_while_requests_arrive_quickly(clock):
+def test_delay_is_short_only_while_requests_arrive_quickly_or_are_large(clock):
     pacer = pacing.Pacer()
 
-    def is_delayed_at_rate(request_rate):
+    def is_delayed_at_rate(request_rate, byte_count=0):
         for _ in range(request_rate):
             clock.now += 1 / request_rate
             pacer.record_arrival(is_overlapping=True)
+            pacer.record_transfer(byte_count)
         return pacer.choose_delay(50, age_seconds=0.2) > 0
 
     assert list(map(is_delayed_at_rate, (100, 3000, 100))) == [True, False, True]
+    assert [is_delayed_at_rate(500, size) for size in (10_000, 500_000)] == [True, False]
 
 
 def test_lull_after_a_large_batch_does_not_end_the_delays(clock):

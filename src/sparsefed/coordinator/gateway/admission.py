@@ -289,6 +289,7 @@ class Admission:
         elif identity is not None:
             read = read._replace(has_new_secret=False)
         answer = Answer(decision.reply, await _read_parts(differences, decision.reply))
+        self.pacer.record_transfer(len(payload) + sum(map(len, answer.parts)))
         if decision.record is None and not read.has_new_secret:
             self._finish_request(request, answer)
             return

@@ -13,6 +13,8 @@ MAXIMUM_DELAY_SECONDS = 0.45
 _MAXIMUM_ROUND_SHARE = 0.05
 # A larger batch saves little, so the delay is at most this many mean gaps between arrivals.
 _TARGET_BATCH_SIZE = 192
+# A transfer of this size costs as much as a request, so it counts as a further arrival.
+_BYTES_PER_ARRIVAL = 160_000
 # Polls deliver requests in bursts, so the mean is over time, and not over the last arrivals.
 _RATE_SECONDS = 0.25
 # Arrivals have stopped after this many mean gaps without one, within the two limits.
@@ -50,6 +52,9 @@ class Pacer:
         self._recent_count = decay * self._recent_count + 1
         self._arrival_time, self._seems_idle = now, False
         self._is_delaying |= is_overlapping and now >= self._backoff_end_time
+
+    def record_transfer(self, byte_count: int) -> None:
+        self._recent_count += byte_count / _BYTES_PER_ARRIVAL
 
     def stop_delaying(self) -> None:
         self._is_delaying = False
