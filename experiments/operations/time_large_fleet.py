@@ -17,10 +17,17 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from sparsefed.benchmark.fleet import start_cluster
-from sparsefed.coordinator.devices.records import decode_record, encode_record
+from sparsefed.coordinator.devices.keys import DEVICE_COUNTS_KEY
+from sparsefed.coordinator.devices.records import DeviceCounts, decode_record, encode_record
+from sparsefed.coordinator.state.records import encode_value
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.operations.backup.archive import read_archive, write_archive
-from sparsefed.operations.backup.messages import BackupPart, RecordBatch
+from sparsefed.operations.backup.messages import (
+    RECORD_PAGE_SIZE,
+    BackupHeader,
+    BackupPart,
+    RecordBatch,
+)
 
 SPARSEFED = (sys.executable, "-m", "sparsefed")
 TIMEOUT_SECONDS = 900
@@ -71,17 +78,27 @@ def time_restart(cluster: LocalCluster, names: list[str], wipes_disk: bool = Fal
     print(flush=True)
 
 
-def activate_records(path: Path) -> Iterator[BackupPart]:
-    """Give every record the state of the first device, which has trained."""
-    template = None
-    for part in read_archive(path):
-        if isinstance(part, RecordBatch):
-            template = template or decode_record(part.values[0])
-            records = (decode_record(value).enrollment for value in part.values)
-            values = [encode_record(replace(template, enrollment=item)) for item in records]
-            yield RecordBatch(part.first_number, values)
-        else:
+def enlarge_fleet(path: Path, device_count: int) -> Iterator[BackupPart]:
+    """Yield the backup with `device_count` copies of its first device, which has trained."""
+    parts = read_archive(path)
+    template = decode_record(next(parts).values[0])
+    for start in range(0, device_count, RECORD_PAGE_SIZE):
+        numbers = range(start, min(start + RECORD_PAGE_SIZE, device_count))
+        records = (template.replace_enrollment(device_id=f"ap-{n}", rank=n) for n in numbers)
+        yield RecordBatch(start, list(map(encode_record, records)))
+    counts = encode_value(DeviceCounts({template.enrollment.tier: device_count}))
+    for part in parts:
+        if isinstance(part, BackupHeader):
+            yield replace(part, values=part.values | {DEVICE_COUNTS_KEY: counts})
+        elif not isinstance(part, RecordBatch):
             yield part
+
+
+def time_restarts(cluster: LocalCluster) -> None:
+    for names in (["node0"], ["node1"], ["node2"], ["node0", "node1"], ["node1", "node2"]):
+        time_restart(cluster, names)
+        time.sleep(5)
+    time_restart(cluster, ["node1"], wipes_disk=True)
 
 
 def main() -> None:
@@ -89,6 +106,9 @@ def main() -> None:
     parser.add_argument("--device-count", type=int, default=1_000_000)
     parser.add_argument("--contacts-per-second", type=int, default=3000)
     parser.add_argument("--warm-up-seconds", type=int, default=120)
+    parser.add_argument(
+        "--restored-device-count", type=int, help="time a restore of so many active devices instead"
+    )
     arguments = parser.parse_args()
     with start_cluster(3, 1_625_000, 2, is_simulated=False) as cluster:
         directory, client = cluster.config.directory, cluster.create_operator_client()
@@ -104,32 +124,28 @@ def main() -> None:
                     time.sleep(2)
                 time.sleep(arguments.warm_up_seconds)
                 time_command(cluster, "backup", "--output", directory / "backup")
-                for names in (
-                    ["node0"],
-                    ["node1"],
-                    ["node2"],
-                    ["node0", "node1"],
-                    ["node1", "node2"],
-                ):
-                    time_restart(cluster, names)
-                    time.sleep(5)
-                time_restart(cluster, ["node1"], wipes_disk=True)
+                if not arguments.restored_device_count:
+                    time_restarts(cluster)
                 assert load.poll() is None, "the load has ended"
             finally:
                 load.terminate()
+        if not arguments.restored_device_count:
+            return
         for node in cluster.nodes.values():
             node.wipe_disk()
-        write_archive(directory / "backup", activate_records(directory / "backup"))
+        write_archive(
+            directory / "backup",
+            enlarge_fleet(directory / "backup", arguments.restored_device_count),
+        )
         cluster.start()
         cluster.wait_until_ready()
-        print("With the record of an active device for every device, and without load:")
+        print("With the larger fleet, and without load:")
         with print_duration("all ready after the start of the restore"):
             time_command(cluster, "restore", directory / "backup")
             cluster.wait_until_ready(TIMEOUT_SECONDS)
         (directory / "backup").unlink()
         time_command(cluster, "backup", "--output", directory / "backup")
-        time_restart(cluster, ["node1"])
-        time_restart(cluster, ["node1"], wipes_disk=True)
+        time_restarts(cluster)
 
 
 if __name__ == "__main__":

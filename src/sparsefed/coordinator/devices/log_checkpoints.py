@@ -29,7 +29,6 @@ from sparsefed.coordinator.state.records import decode_value, encode_value
 from sparsefed.coordinator.state.transactions import Transaction, run_queries, run_query
 from sparsefed.storage.blobs import BlobPointer, BlobStore, BlobUnavailableError
 from sparsefed.storage.metadata import (
-    SCAN_PAGE_SIZE,
     MetadataStore,
     MetadataUnavailableError,
     scan_pages,
@@ -42,6 +41,7 @@ _MAXIMUM_ENTRY_COUNT = 25_000
 _DEVICES_PER_ENTRY = 4
 _CHECK_INTERVAL_SECONDS = 10.0
 _ATTEMPT_COUNT = 3
+_LISTED_PAGE_SIZE = 2048  # The other nodes' writes wait while a page is decoded.
 
 _logger = structlog.get_logger()
 
@@ -124,7 +124,7 @@ async def write_seed_chunk(
 async def list_live_log_blobs(metadata: MetadataStore) -> tuple[dict[str, int], list[BlobPointer]]:
     """Return each kind's watermark, below which blobs may be deleted, and the blobs in use."""
     pointers = list[BlobPointer]()
-    async for page in scan_pages(metadata, (keys.LOG_PREFIX, keys.CLAIM_KEY), SCAN_PAGE_SIZE):
+    async for page in scan_pages(metadata, (keys.LOG_PREFIX, keys.CLAIM_KEY), _LISTED_PAGE_SIZE):
         entries = (decode_value(LogEntry, entry.value) for entry in page if entry.value)
         pointers += (entry.blob for entry in entries if entry.blob)
     # Read last, so that it holds the entries that were trimmed during the scan.
