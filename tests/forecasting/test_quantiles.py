@@ -58,6 +58,15 @@ def predict_outputs(telemetry, weights, row_count):
     return forecasts, block.predict_distribution(rows, inputs.forecast_inputs).correct(terms)
 
 
+def test_load_that_has_left_a_plateau_at_the_capacity_is_likely_to_exceed_it():
+    values = generate_log_normal(500).values
+    values[470:499], values[499] = 2, 8
+    block = Block(CONFIG, Telemetry(0.0, 300.0, CONFIG.columns[:1], values), 490, values[:, 0])
+    distribution = block.predict_distribution(np.array([498, 499]), None)
+    probabilities = distribution.compute_exceedances(2)
+    assert probabilities[0] < 0.1 < 0.5 < probabilities[1]
+
+
 def test_burst_after_a_quiet_day_is_not_forecast_to_last():
     loads = np.random.default_rng(0).lognormal(0, 0.3, 3_000).astype(np.float32)
     loads[np.random.default_rng(1).random(3_000) < 0.3] *= 100

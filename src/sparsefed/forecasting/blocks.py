@@ -38,7 +38,7 @@ from sparsefed.forecasting.fitted_history import select_inputs
 from sparsefed.forecasting.forecast_inputs import ForecastInputs
 from sparsefed.forecasting.guard import GUARD_INTERVAL_ROW_COUNT, ErrorStatistics
 from sparsefed.forecasting.quantiles.branch import BranchInputs
-from sparsefed.forecasting.quantiles.distribution import Distribution, RecentLoads
+from sparsefed.forecasting.quantiles.distribution import RECENT_LAGS, Distribution
 from sparsefed.forecasting.quantiles.statistics import list_statistics
 from sparsefed.forecasting.refit_rows import (
     compute_period,
@@ -224,7 +224,7 @@ class Block:
         branch = (branches or self._gather_branch_inputs(rows, [self._scale]))[-1]
         bounds = limit_forecasts(np.array([[-np.inf], [np.inf]]), self._target, rows)
         bounds = self._limit_to_recorded_range(bounds).astype(np.float64)
-        recent_loads = RecentLoads.from_target(self._target, rows)
+        recent_loads = self._target.take(rows - RECENT_LAGS, mode="clip")
         distribution = replace(branch.create_distribution(bounds), recent_loads=recent_loads)
         if inputs is None:
             return distribution

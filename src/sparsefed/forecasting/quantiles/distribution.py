@@ -1,11 +1,10 @@
 """The forecast distribution of the target, for some origin rows."""
 
 from dataclasses import dataclass, replace
-from typing import NamedTuple
 
 import numpy as np
 
-from sparsefed.forecasting.features import LOG_LIMIT, Floats, Rows
+from sparsefed.forecasting.features import LOG_LIMIT, Floats
 from sparsefed.forecasting.quantiles.correction import compute_level_logits
 from sparsefed.forecasting.quantiles.outputs import LEVEL_LOGITS
 from sparsefed.forecasting.quantiles.statistics import Doubles
@@ -14,30 +13,7 @@ from sparsefed.forecasting.surge.shared_network import apply_sigmoid
 from sparsefed.telemetry.measurements import apply_log_scale, invert_log_scale
 
 _MINIMUM_GAP = 1e-4
-_RECENT_ROW_COUNT = 288
-
-
-class RecentLoads(NamedTuple):
-    """The part of the target that ends with the origin `rows`."""
-
-    target: Floats
-    rows: Rows
-
-    @classmethod
-    def from_target(cls, target: Floats, rows: Rows) -> "RecentLoads":
-        start = max(int(rows.min()) + 1 - _RECENT_ROW_COUNT, 0)
-        return cls(target[start : rows.max() + 1].copy(), rows - start)
-
-    def compute_excess_shares(self, capacity: float) -> Floats:
-        """Return the share of a continuous distribution's mass above `capacity` that exceeds it.
-
-        A shaped link repeats one load exactly, and such a distribution puts half of it above.
-        """
-        limit = np.float32(min(capacity, float(np.finfo(np.float32).max)))
-        sums = np.pad([self.target > limit, self.target == limit], ((0, 0), (1, 0))).cumsum(axis=1)
-        stops = self.rows + 1
-        above, equal = sums[:, stops] - sums[:, np.maximum(stops - _RECENT_ROW_COUNT, 0)]
-        return np.asarray((above + 1) / (above + 1 + np.maximum(equal - 1, 0) / 2), np.float32)
+RECENT_LAGS = np.arange(12)[:, None]
 
 
 @dataclass(frozen=True)
@@ -56,7 +32,8 @@ class Distribution:
     """The lowest and the highest quantile of each row."""
     job_loads: Doubles | float = -np.inf
     """The target at the horizon reaches these with at least `FORECAST_PROBABILITY`."""
-    recent_loads: RecentLoads | None = None
+    recent_loads: Floats | None = None
+    """The target `RECENT_LAGS` before each row."""
 
     def correct(self, terms: Floats | None) -> "Distribution":
         """Return the distribution with the `terms` of a correction, if there are any."""
@@ -79,8 +56,8 @@ class Distribution:
         log_capacity = apply_log_scale(np.array(capacity), self.target_scale)
         limits = np.arcsinh((log_capacity - self.levels) / self.spreads)
         values = apply_sigmoid(-_interpolate(limits, *self._extend_tails())[0].astype(np.float32))
-        if self.recent_loads:
-            values *= self.recent_loads.compute_excess_shares(capacity)
+        if self.recent_loads is not None:
+            values *= _compute_excess_shares(self.recent_loads, capacity)
         return np.where(self.job_loads > capacity, values.clip(min=FORECAST_PROBABILITY), values)
 
     def _extend_tails(self) -> tuple[Doubles, Doubles]:
@@ -94,6 +71,17 @@ class Distribution:
             np.concatenate([outer_knots[:, :1], knots, outer_knots[:, 1:]], axis=1),
             np.concatenate([outer_logits[:, :1], logits, outer_logits[:, 1:]], axis=1),
         )
+
+
+def _compute_excess_shares(loads: Floats, capacity: float) -> Floats:
+    """Return the share of a continuous distribution's mass above `capacity` that exceeds it.
+
+    A shaped link repeats one load exactly, and such a distribution puts half of that load above it.
+    """
+    limit = np.float32(min(capacity, float(np.finfo(np.float32).max)))
+    counts = 1 + (loads > limit).sum(axis=0)
+    repeat_counts = np.maximum((loads == limit).sum(axis=0) - 1, 0) * (loads[0] <= limit)
+    return np.asarray(counts / (counts + repeat_counts / 2), np.float32)
 
 
 def _interpolate(values: Doubles, abscissas: Doubles, ordinates: Doubles) -> Doubles:
