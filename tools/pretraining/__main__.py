@@ -21,7 +21,7 @@ from tools.pretraining.examples import CHUNK_ROW_COUNT, draw_chunk
 
 VALIDATION_CHUNK_COUNT = 16
 LABEL_COUNT = 5
-BATCH_SIZE = 65_536
+BATCH_SIZE = 16_384
 SHIPPED_SIZE = f"{pretrained.FEATURE_COUNT}x{pretrained.BLOCK_COUNT}"
 
 
@@ -107,7 +107,7 @@ def main() -> None:
     parser.add_argument("output_path", type=Path)
     parser.add_argument("--sizes", nargs="+", default=[SHIPPED_SIZE], help="WIDTHxBLOCK_COUNT")
     parser.add_argument("--row-count", type=int, default=24_000_000)
-    parser.add_argument("--step-count", type=int, default=4500)
+    parser.add_argument("--step-count", type=int, default=9000)
     parser.add_argument("--learning-rate", type=float, default=3e-3)
     options, start_time = parser.parse_args(), time.monotonic()
     device = "cuda" if torch.cuda.device_count() else "cpu"
