@@ -5,6 +5,7 @@ TLS cannot pace the packets of a record, and the kernel's pacing sends large bur
 """
 
 import asyncio
+import functools
 import math
 import socket
 import ssl
@@ -203,20 +204,26 @@ class Connection(asyncio.BufferedProtocol):
                 self._parser.http_parser.feed_data(data)
 
 
+@functools.cache
+def _resolve_address(address: str) -> tuple[int, Any]:
+    """Return the family and the socket address. The event loop would use a thread each time."""
+    host, _, port = address.rpartition(":")
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    return family, socket.getaddrinfo(host.strip("[]"), port, family, socket.SOCK_STREAM)[0][4]
+
+
 async def open_connection(
     address: str, tls_context: ssl.SSLContext, timeout_seconds: float, has_agent_options: bool
 ) -> Connection:
-    host, _, port = address.rpartition(":")
-    host, loop = host.strip("[]"), asyncio.get_running_loop()
-    connection = Connection(tls_context, host, timeout_seconds)
+    (family, socket_address), loop = _resolve_address(address), asyncio.get_running_loop()
+    connection = Connection(tls_context, socket_address[0], timeout_seconds)
     async with asyncio.timeout(timeout_seconds):
         with ExitStack() as stack:
-            family = socket.AF_INET6 if ":" in host else socket.AF_INET
             raw_socket = stack.enter_context(socket.socket(family))
             raw_socket.setblocking(False)
             for option in _AGENT_SOCKET_OPTIONS if has_agent_options else ():
                 raw_socket.setsockopt(*option)
-            await loop.sock_connect(raw_socket, (host, int(port)))
+            await loop.sock_connect(raw_socket, socket_address)
             await loop.create_connection(lambda: connection, sock=raw_socket)
             stack.callback(connection.close)
             await connection.complete_handshake()

@@ -33,6 +33,8 @@ from sparsefed.model.manifest import Manifest
 from sparsefed.process.worker_pool import WorkerPool
 from sparsefed.protocol.messages import Identity
 
+# With the default, collections keep visiting the thousands of contacts that are in progress.
+_GARBAGE_COLLECTION_THRESHOLD = 100_000
 _TRAINED_DEVICE_COUNT = 4
 
 
@@ -161,6 +163,7 @@ class _Worker:
     def handle_request(self, request: Callable[[Self], object]) -> object:
         _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+        gc.set_threshold(_GARBAGE_COLLECTION_THRESHOLD)
         return request(self)
 
     def prepare_arrivals(self, workload: Workload, model: Identity, payloads: Payloads) -> None:
