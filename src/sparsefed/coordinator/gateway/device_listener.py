@@ -11,6 +11,7 @@ handshake and no buffer. See journal/overload.md.
 import asyncio
 import contextlib
 import functools
+import math
 import resource
 import select
 import socket
@@ -44,6 +45,9 @@ _HANDSHAKE_GROUP_SIZE = 32
 _OVERLOAD_WAIT_SECONDS = 0.5
 _CAPACITY_POLL_SECONDS = 0.005
 _EVENTS_PER_POLL = 512
+# Linux visits all sockets of an epoll that is added to the event loop's, so between pauses a timer
+# polls instead, until this many polls in a row have had no events.
+_MAXIMUM_EMPTY_POLL_COUNT = 16
 _STANDBY_PAUSE_SECONDS = 0.1
 # Further connections are left to the other gateways, unless many wait in the kernel's queue.
 _SHORT_QUEUE_SIZE = 64
@@ -52,6 +56,8 @@ _QUEUE_SIZES = struct.Struct("24xII")  # Of a listening socket's TCP_INFO: curre
 _MINIMUM_SWEEP_SECONDS = 0.05
 # Below FIRST_INTERIM_SECONDS, so a request that starts after a sweep is not yet due at the next.
 _MAXIMUM_SWEEP_SECONDS = 0.5
+# The other sweeps visit only the connections with a request.
+_FULL_SWEEP_SECONDS = 1.0
 _SHUTDOWN_SECONDS = 5
 _TCP_ESTABLISHED = b"\x01"
 
@@ -122,6 +128,7 @@ class Listener:
         self._unflushed: list[HttpConnection] = []
         self._start_timer: asyncio.Handle | None = None
         self._sweep_timer: asyncio.Handle | None = None
+        self._full_sweep_time = 0.0
         self._poll_timer: asyncio.Handle | None = None
         self._all_closed: asyncio.Future[None] | None = None
         self.poller = select.epoll()
@@ -255,16 +262,28 @@ class Listener:
         return len(start_times) + self._gateway.count_waiting_requests()
 
     def _watch_poller(self) -> None:
+        self._poll_timer = None
         self._loop.add_reader(self.poller.fileno(), self._poll_connections)
 
-    def _poll_connections(self) -> None:
-        end_time = time.monotonic() + self._gateway.pacer.choose_pause()
+    def _poll_connections(self, empty_count: int = 0) -> None:
+        """`empty_count` is the number of preceding polls by the timer that had no events."""
+        start_time, pause_seconds = time.monotonic(), self._gateway.pacer.choose_pause()
         events = self.poller.poll(0, _EVENTS_PER_POLL)
-        ready = [self._connections[descriptor] for descriptor, _ in events]
-        self._handle_inputs([connection for connection in ready if connection.handle_events()])
-        if len(events) < _EVENTS_PER_POLL and (seconds := end_time - time.monotonic()) > 0:
-            self._loop.remove_reader(self.poller.fileno())
-            self._poll_timer = self._loop.call_later(seconds, self._watch_poller)
+        empty_count = 0 if events else empty_count + 1
+        try:
+            ready = [self._connections[descriptor] for descriptor, _ in events]
+            self._handle_inputs([connection for connection in ready if connection.handle_events()])
+        finally:
+            if pause_seconds and empty_count < _MAXIMUM_EMPTY_POLL_COUNT:
+                if self._poll_timer is None:
+                    self._loop.remove_reader(self.poller.fileno())
+                is_complete = len(events) < _EVENTS_PER_POLL
+                seconds = start_time + pause_seconds - time.monotonic() if is_complete else 0
+                self._poll_timer = self._loop.call_later(
+                    seconds, self._poll_connections, empty_count
+                )
+            elif self._poll_timer is not None:
+                self._watch_poller()
 
     def _handle_inputs(self, connections: Iterable[HttpConnection]) -> None:
         for connection in connections:
@@ -277,16 +296,19 @@ class Listener:
             connection.flush_output()
 
     def _sweep_timers(self) -> None:
-        now, connections = time.monotonic(), self._connections.values()
-        next_time = min((item.timer_time for item in connections), default=0)
+        now, connections = time.monotonic(), self._gateway.get_request_connections()
+        if is_full_sweep := now >= self._full_sweep_time:
+            self._full_sweep_time = now + _FULL_SWEEP_SECONDS
+            connections = self._connections.values()
+        next_time = min([item.timer_time for item in connections], default=math.inf)
         self._sweep_timer = None
-        if connections:
+        if self._connections:
             seconds = min(max(next_time - now, _MINIMUM_SWEEP_SECONDS), _MAXIMUM_SWEEP_SECONDS)
             self._sweep_timer = self._loop.call_later(seconds, self._sweep_timers)
         if next_time <= now:
             due = [item for item in connections if item.timer_time <= now]
             self._handle_inputs([item for item in due if item.handle_timer(now)])
-        if len(self._connections) >= self._connection_limit:
+        if is_full_sweep and len(self._connections) >= self._connection_limit:
             self._release_late_connections(now)
 
     def _release_late_connections(self, now: float) -> None:

@@ -9,7 +9,7 @@ import asyncio
 import dataclasses
 import random
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from http import HTTPStatus
 
@@ -115,6 +115,10 @@ class Gateway:
     def count_waiting_requests(self) -> int:
         """Return how many requests are waiting for the stores, as opposed to their devices."""
         return self._admission.waiting_count + self._credential_request_count
+
+    def get_request_connections(self) -> Iterable[HttpConnection]:
+        """Return those whose request has no response yet."""
+        return self._requests.keys()
 
     def handle_input(
         self, connection: HttpConnection, on_authenticated: AuthenticationHandler
