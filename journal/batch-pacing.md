@@ -1,5 +1,7 @@
 # Batch pacing and the gateways' CPU
 
+[The batch gateway](batch-gateway.md) has since changed these constants.
+
 The first real-size round took 117 CPU seconds, against Flower's 18.7. Batches had no timer, and
 each node ran eight gateways, so a batch held very few items.
 
