@@ -56,6 +56,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A model of the record log](record-log-model.md)
 - [The device table, compact records and the totals](device-table.md)
 - [A quorum and pace that follow participation](participation.md)
+- [Downloads without training, and storms](synchronization.md)
 - [Cluster time](cluster-time.md)
 - [Epochs, the model digest and enrollments](epochs.md)
 - [Replacing the model of a running fleet, and settings per site](model-replacement.md)

@@ -27,3 +27,10 @@ path, so the generator runs TLS in memory and sends each packet itself. See [a m
 - One run had 35,890 updates in a round instead of 1,781. That fits a leader that took some of the
   first 60 devices for absent and planned a small ring. The measurement now starts only with a plan
   for the whole fleet.
+
+## Ten million devices
+
+An object per device and per contact, and a barrier after each round, did not scale, and downloads that fill a round need overlapping rounds. Devices, arrivals
+and results are now rows of arrays, and each generator process runs one event loop throughout. For 10,000,000 devices and 7,300,000 contacts, without a cluster, the
+driver took 2 s to start, 0.2 s a round and 2.2 GiB. A contact cost a generator process 2.3 ms on a busy machine, 40% of it in OpenSSL. If a period is longer than the 30
+versions of history, those are made larger, or downloads would be a fifth of their size.

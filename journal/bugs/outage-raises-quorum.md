@@ -29,3 +29,9 @@ It was dropped, because it only hides the wait. That test now also requires a ve
 **Tests.** `test_quorum_is_restored_in_the_round_in_which_the_fleet_returns`,
 `test_outage_of_the_cluster_does_not_make_training_wait`, `test_wait_ends_when_a_round_reaches_the_raised_quorum`,
 `test_remnant_publishes_nothing_after_an_outage_of_the_cluster`.
+
+**Fourth attempt, kept.** The two demands do contradict each other, so one had to go. Devices in their backoff now count as present, both for the
+suspension and for the plan, until the backoff has ended: twice the outage, and 8 hours at most. The failed attempts had let the plan shrink to the returned
+devices. It now keeps the whole fleet's quorum and pace, so fewer devices than that quorum publish nothing, and the others train no more often than before.
+The price, if the others never return: 8 hours of 6 or 12 of 100 `wifi` devices took the gain from 8.62 to 8.09 or 8.36 (`experiments/rare_turns.py minority`, one seed).
+`test_minority_trains_only_until_the_backoff_after_an_outage_has_ended` replaces the test that forbade any version, and is looser by exactly that interval.
