@@ -6,6 +6,7 @@ python experiments/device/contact_cost.py --tier 128
 import argparse
 import os
 import time
+from functools import partial
 from types import SimpleNamespace
 
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
@@ -45,11 +46,11 @@ def measure_device(index, manifest, tier, seconds):
         return result
 
     telemetry = generate_telemetry(51, index, 0, 14).select_columns(CONFIG.columns)
-    forecaster = Forecaster(manifest, lambda: telemetry)
-    trainer = SimpleNamespace(train=lambda *x: measure_call("trainer", forecaster.train, *x))
     agent = Agent(Credential("ap", index, tier, b"", (), "", 0, 10**7), manifest, MemoryStorage())
     reply = SimpleNamespace(assignment=create_assignment(manifest, tier), head_version=0)
     for _ in range(UPDATE_COUNT):
+        forecaster = Forecaster(manifest, lambda: telemetry)  # A cache must not span updates.
+        trainer = SimpleNamespace(train=partial(measure_call, "trainer", forecaster.train))
         measure_call("report", Reporter(agent.model, forecaster, Host())._measure_errors)
         measure_call("around the trainer", agent.train, trainer, reply, lambda: True)
         agent.updates.record_verdict(Verdict.ACKNOWLEDGED, agent.updates.sequence)
