@@ -108,6 +108,22 @@ half a year. It now frees them if the dates are in order. With 180 days, the pea
 with 2 columns, and from 73.9 to 66.5 with 10 (Debian 12: from 70.4 to 62.6). So ten columns still miss the
 limit on Debian 13.
 
+### With the quantile branch
+
+With 10 columns, 60 days and a file that is replaced at each row, the peak lay on either side of 64 MB. The guess was the parsing. A trace of the
+resident size at each function's return showed that reading was 2 MB below the peak: the fit for training, and that for the error report, each lay beside
+the 6 MB of weights, and so did the inflated lattice. Three alternating runs on one core, Debian 12, without cached bytecode:
+
+| Change, each on top of the last | Peak RSS, MB |
+|---|---|
+| Before | 64.6, 64.2, 63.0 |
+| [Inputs only for the newest rows](row-cost.md); no `shutil` (0.5 MB); no `\N{...}` in a literal, whose compilation loads `unicodedata` (0.7 MB); `mmap` from 96 KiB | 63.2, 61.7, 62.9 |
+| **The samples are drawn before the weights exist, and the lattice is streamed** | 60.9, 60.8, 61.7 |
+
+The peak is now a gradient step. A block's refit still lies beside the weights if its row arrives during training. That is one row in up to 256; it was not
+measured, and should be near the second line. The first stream used `gzip`, which also changed the snapshots on flash, because they share the
+function. A test caught that.
+
 ## Calibration in steps
 
 Calibrating the surge flag takes 1,024 forecasts: 1 s at full width with OpenBLAS, so it ran in one

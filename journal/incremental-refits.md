@@ -111,7 +111,7 @@ the block's start. Three alternating runs of 96 rows on a saturated machine, wit
 
 **The goal of a fifth is missed.** The signals with a long memory (phase sums, seasonal means, the surge inputs) still read the whole
 history, and a series takes about 2 ms of NumPy calls at any length. A state for each rolling statistic was estimated at 15 to 20 ms
-for both cases, and was not built: every signal would need a second, stateful form.
+for both cases, and was not built: every signal would need a second, stateful form. [That was wrong](row-cost.md).
 
 The first version raised the smallest tier's peak with ten columns from 62.6 to 64.3 MB. The guess was the Cholesky factor of a whole
 block, and chunks of 64 rows changed nothing. A trace of the resident size at each function's return showed the causes: the weights

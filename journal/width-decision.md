@@ -24,5 +24,32 @@ Without widening, 51 to 60% were dropped.
 The calibrated probability then stayed at 0.19 before a burst that the point forecast had learned (5.0 against a capacity of 2). A
 period of 24 rows was not learned within 420 rows. The thresholds are not tuned on real traffic.
 
+**Periods of its own.** The regression reads 12 single rows, and otherwise hours, days and weeks, so no amount of rows teaches it a period of 24.
+Autocorrelation inputs gained nothing for the forecasts on five sets. So the decision looks for a chain of equally spaced onsets of overload, and
+accepts one that chance would give under once in 100 onsets. Its constants were set before any run, and never changed.
+On the newest 1,000 rows of up to 25 series, it warns in 2.0% of `abilene`'s calm rows, 92% of them rightly (11% by chance), in 0.03% of `wifi`'s, and never on `cesnet`.
+
+| Bursts | `forecast`: wide, dropped | `reactive` with holds of 1, 4 and 7 s |
+|---|---|---|
+| Every 17.3 s | 44%, 2.5% | 30%, 8.5%; 48%, 10.0%; 64%, 9.5% |
+| Every 24 s | 34%, 0.0% | 23%, 8.4%; 37%, 8.9%; 48%, 9.0% |
+| Every 37 s | 25%, 1.0% | 15%, 7.1%; 23%, 5.9%; 31%, 13.2% |
+| Random, 12 s | 62%, 4.8% | 52%, 7.8%; 73%, 3.9%; 88%, 2.1% |
+| Random, 24 s | 19%, 6.7% | 16%, 6.4%; 25%, 4.8%; 32%, 7.3% |
+| Random, 24 s, another seed | 13%, 9.9% | 12%, 3.5%; 16%, 4.0%; 20%, 10.4% |
+| Starved: every 17.3 s | 46%, 6.0% | 28%, 16.2%; 47%, 18.1%; 66%, 16.4% |
+| Starved: every 24 s | 40%, 0.0% | 21%, 20.6%; 35%, 17.5%; 42%, 22.8% |
+| Starved: every 37 s | **18%, 19.6%** | 15%, 8.3%; 22%, 7.9%; 33%, 12.4% |
+| Starved: random, 24 s | 13%, 15.3% | 12%, 11.0%; 15%, 13.3%; 19%, 17.0% |
+
+Each line is one run, with 15 agents on two cores that other programs also used. The starved runs had 20 agents beside tests. A late sample probably moves an
+onset by over a row, which breaks the chain. A longer hold cannot drop more, so the reactive agents show the noise: up to 7 points. **These runs cannot rank the
+policies on random bursts.** The loop of `tests/access_point/test_closed_loop.py` has no such noise. With 240 rows and six seeds, `forecast` at equal time wide lost as
+many bursts as `reactive` in four, and about one fewer in the fifth. In the sixth it lost half as many, but was wide for longer than any of the holds. A job whose
+onset another burst hides loses its chain: with random bursts every 60 rows, 63% of all onsets had a warning, although about 71% were the job's.
+
+**An exit under libfaketime.** With `DONT_FAKE_MONOTONIC=1`, libfaketime 0.9.10 makes every `time.sleep` of Python 3.11 fail with `EINVAL`, also in a program of one line.
+That matches an agent's exit with "Invalid argument", and has nothing to do with `--interface`.
+
 **Cost.** At 300 s rows, an agent took 0.064% of a core without samples, 0.103% with `--interface`, and 0.110% with a hook too (60 s,
 one run). Hooks start with `posix_spawnp`, because importing `subprocess` took 0.2 MB.

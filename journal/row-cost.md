@@ -1,0 +1,68 @@
+# The agent's CPU time for a row and for a contact
+
+## The problem
+
+[Blocks](incremental-refits.md) made the simulator fast, but an agent still built every input for its whole history at each row, for
+three target scales. The aim is a fifth of 0.3.1's time, with the same outputs and one code path.
+
+## Result
+
+`experiments/device/row_cost.py`: CPU ms from an appended line to its forecast in the smallest tier, with reading, cleaning and all
+refits. Means of 256 rows in three alternating runs; the generated rows ran on an idle machine, and `wifi` on a busy one.
+
+| Rows | Parameters | 0.3.1 | `ffa37ec0` | Ratio of the medians |
+|---|---|---|---|---|
+| 28 generated days, no `target_scale` | 162,500 | 117, 121, 168 | 30, 38, 40 | 0.31 |
+| The same | 16,250,000 | 165, 179, 220 | 45, 58, 56 | 0.31 |
+| With a `target_scale` | 162,500 | 73, 75, 100 | 20, 27, 25 | 0.34 |
+| The same | 16,250,000 | 108, 110, 151 | 35, 44, 47 | 0.40 |
+| One access point of `wifi`, 13 days | 162,500 | 57, 71, 42 | 26, 31, 20 | 0.46 |
+
+**The aim is missed.** Against the previous code, 514 lines differed by at most 1 in the sixth digit, and no flag did.
+
+## What each change gains
+
+The first line of that table, on the busy machine, each on top of the last:
+
+| Change | ms |
+|---|---|
+| Before | 65, 72, 68 |
+| The branch's statistics for all scales in one pass | 69, 77, 70 |
+| Inputs only for the newest rows | 46, 43, 45 |
+| A guard reuses its samples, small weights stay in memory, and the schedule and the cleaner skip absent cases | 33, 36, 40 |
+
+- **One pass over the scales** halves the statistics in isolation (6 to 8 ms against 3 to 4), and gained nothing here at first. A guess at the
+  cause: its arrays exceed the smallest tier's threshold for `mmap`, so each costs page faults. It stays for training and the simulator.
+- **No signal needed a second, stateful form**, as the earlier entry had assumed. Most read a few hundred rows, or only add delayed copies of a
+  cheap array. The exception is the sums by phase of the hour. One hour of totals, put in place of all earlier rows, gives the same sums
+  through the same code, in 12 numbers each. Storing each sum's future contribution instead would have taken 0.5 MB with ten columns.
+- The regression's changes, the flagger's logits and the guard's samples are kept with the rows that they came from, and are dropped from
+  the first row that the cleaner or a further sample revises.
+- A guard shares all but about 12 of its 384 samples with the previous one. At real size, each 32 of them rebuilt the weights.
+
+## What stands in the way
+
+A sampling profile of the 29 ms has no line above 3%: the three series take 35%, the branch 16%, the surge flag 11%, cleaning 7%, finding the
+block 5% and reading 5%. The arrays now have about 600 rows, so the time is NumPy's and Python's overhead for some thousands of calls, which is
+also why a short history gains least. A fifth needs a scale axis through all signals, so that one pass builds three series (at most 23% less), or
+fewer inputs, which is another forecaster.
+
+## A contact
+
+In a simulation at real size, an update took 102 ms in the trainer, 113 ms around it and 83 ms for the error report.
+`experiments/device/contact_cost.py`, CPU ms in three alternating runs on the busy machine:
+
+| Tier | | The report | The trainer | Around it |
+|---|---|---|---|---|
+| 128 MB | Before | 62, 63, 70 | 237, 246, 272 | 108, 110, 129 |
+| | After | 47, 47, 49 | 271, 259, 266 | 92, 85, 93 |
+| 512 MB | Before | 512, 393, 426 | 2,168, 1,808, 1,895 | 552, 452, 459 |
+| | After | 250, 265, 186 | 1,843, 1,915, 1,365 | 384, 413, 277 |
+
+- Each chunk of a change was encoded in both forms, and the shorter was kept. Choosing by density costs 0 to 3% more bytes, and takes 52 ms instead of
+  99 for the narrowest slice and 76 instead of 352 for the widest, nine tenths of whose chunks hardly change.
+- The two error ratios each rebuilt the weights and took their checksum.
+
+The trainer is 12 steps of matrix products with 32 to 128 columns, and was not changed. The report is a fit and a forward pass of 128 rows, and is due
+only at versions 1, 2, 3, 5, 8 and so on, so a short run overstates it. Around the trainer remain two passes that build the published weights, the
+encoding, and the replay of the log, which grows with each entry until a rewrite.
