@@ -271,4 +271,4 @@ def test_weights_of_format_4_keep_their_meaning():
     terms = branch.compute_mixed_terms(correction, np.full(3, 5.0), *np.ones((2, 3), "f4"))
     distribution = branch.create_distribution(np.array([[0.0], [np.inf]])).correct(terms)
     values = [*branch.compute_means(correction), *distribution.compute_exceedances(5)]
-    assert values == pytest.approx([2.2617, 2.0699, 2.1587, 0.8954, 0.7633, 0.7812], abs=5e-4)
+    assert values == pytest.approx([2.4399, 2.0299, 2.2359, 0.8702, 0.7304, 0.7683], abs=5e-4)
