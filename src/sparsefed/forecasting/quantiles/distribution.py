@@ -76,12 +76,12 @@ class Distribution:
 def _compute_excess_shares(loads: Floats, capacity: float) -> Floats:
     """Return the share of a continuous distribution's mass above `capacity` that exceeds it.
 
-    A shaped link repeats one load exactly, and such a distribution puts half of that load above it.
+    A shaped link repeats one load exactly, and such a distribution puts much of that load above it.
     """
     limit = np.float32(min(capacity, float(np.finfo(np.float32).max)))
     counts = 1 + (loads > limit).sum(axis=0)
     repeat_counts = np.maximum((loads == limit).sum(axis=0) - 1, 0) * (loads[0] <= limit)
-    return np.asarray(counts / (counts + repeat_counts / 2), np.float32)
+    return np.asarray(counts / (counts + repeat_counts), np.float32)
 
 
 def _interpolate(values: Doubles, abscissas: Doubles, ordinates: Doubles) -> Doubles:
