@@ -10,12 +10,14 @@ the method of the figures, and how the fleet uses the result.
 
 - **The prior** (`tools/pretraining/prior.py`) sums sessions, gatherings, aggregated traffic, bursts and periodic jobs, with outages,
   trends, saturation, rounding and missing values. Intervals range from 10 s to an hour, horizons from 1 to 48 rows, and histories
-  from 16 to 8,000 rows. It was written once, and not changed after any score. But it was written with knowledge of the project's
+  from 16 to 8,000 rows. Nothing in it is fitted. But it was written with knowledge of the project's
   generators, of the public sets' descriptions and of an earlier prototype's prior, so those sets are no independent test.
+  It was widened once, after a look at plots of the three sets' training periods: bulk transfers, users who leave as a site
+  empties, passers-by, limited clients, counts of partial rows, packet sampling, interpolated polls and more arbitrary periods.
 - **The 193 inputs** need no fit. The target is described twice: on the loss's log scale for the mean, and on the device's own for
   the quantiles, because a capacity can lie far below `target_scale`. Seven running slopes tell the network how this device has
   reverted so far. No input was ablated.
-- **The outputs** are a mean with a Huber loss, and nine quantiles each for the horizon and the next row, with a pinball loss.
+- **The outputs** are a mean with a Huber loss, and twelve quantiles each for the horizon and the next row, with a pinball loss.
 
 ## More rows and steps
 
@@ -25,10 +27,32 @@ reactive rule, on the inner splits. A step has 16,384 rows.
 | Width x blocks, weights, rows, steps | Prior: Huber, pinball | `wifi` | `cesnet` | `abilene` | `builtin` | `sessions2` |
 |---|---|---|---|---|---|---|
 | 64x2, 80,000, 8 million, 1,000 | 0.3745, 0.1351 | 4.1 (17.5) | 0.1 (5.2) | 1.2 (5.7) | -2.3 (7.4) | 0.4 (4.6) |
-| **96x2, 169,000, 24 million, 4,500 (shipped)** | 0.3710, 0.1329 | 4.1 (18.9) | 0.2 (6.2) | 1.6 (6.5) | -0.6 (9.6) | 1.2 (5.3) |
+| 96x2, 169,000, 24 million, 4,500 | 0.3710, 0.1329 | 4.1 (18.9) | 0.2 (6.2) | 1.6 (6.5) | -0.6 (9.6) | 1.2 (5.3) |
 
-The shipped run took 8 minutes on 5 cores. The sampling of rows was refactored afterwards, so the command draws other rows of the
-same distribution, and does not repeat the file bit for bit. No GPU was available, and the tool's GPU path has never run.
+Those two had nine levels and the first prior. The next table has the gain of an equal mix with the guard's forecast without a
+version, and the minutes, on 48 devices of each generator. *Tuned* is 640 further steps of 4,096 rows from the first row's weights.
+
+| 96x2 | `wifi` | `cesnet` | `abilene` | `builtin` | `sessions2` |
+|---|---|---|---|---|---|
+| First prior, 4,500 steps | 4.38 (18.3) | 0.51 (6.2) | 2.35 (6.4) | 4.09 (8.6) | 1.85 (4.9) |
+| Tuned on the first prior | 4.36 (19.1) | 0.51 (6.2) | 2.30 (6.4) | 4.30 (8.8) | 1.87 (4.8) |
+| Tuned on the wider prior | 4.52 (19.3) | 0.51 (5.7) | 2.36 (6.6) | 3.94 (7.9) | 1.82 (4.8) |
+| **Wider prior, twelve levels, 9,000 steps (shipped)** | 4.72 (17.3) | 0.49 (6.2) | 2.41 (6.6) | 3.83 (8.1) | 1.98 (5.1) |
+
+Twice the steps gain little, so the guess that longer pretraining would close the gap on `abilene` was **wrong** at this scale.
+The shipped run took 38 minutes on 4 busy cores. Five requests for a GPU got none, so the tool's GPU path has never run.
+
+## Inputs that were not added
+
+Each was fitted linearly to the residual of the equal mix, on other devices than it was scored on. That is a weak test, because a
+network could use them better, but each would also cost a pass over the history for every row. Large sets use every third row.
+
+| Gain | `wifi` | `cesnet` | `abilene` | `builtin` | `sessions2` |
+|---|---|---|---|---|---|
+| The mix | 4.38 | 0.53 | 2.02 | 3.12 | 1.67 |
+| Any period up to 192 rows, from the autocorrelation of 1,024 rows | 4.31 | 0.52 | 1.75 | 3.11 | 1.64 |
+| The outcomes of earlier rows with a similar shape | 4.56 | 0.51 | 1.95 | 3.37 | 1.80 |
+| A device's own ridge regression on the network's features | 4.33 | 0.52 | 2.22 | 3.88 | 1.85 |
 
 ## Does a larger model earn its size?
 
@@ -42,5 +66,5 @@ Not at the effort that was affordable. All three had the same 6 million rows and
 
 The first step in size pays on every set. The second pays only on the generators, and less than training the shipped size 7.5
 times as long. It would also cost 5 times the CPU of the network, and memory that the smallest tier lacks. The large model is
-undertrained here, so the question stays open for long runs and for millions of weights:
+undertrained here, and no GPU could be had, so the question stays open for long runs and for millions of weights:
 `python -m tools.pretraining OUT.bin --row-count 60000000 --step-count 9000 --sizes 96x2 256x3`.

@@ -27,23 +27,7 @@ Rows marked *frozen* come from an earlier script with frozen fits of the convolu
 | Minutes, pretrained | 19 | 6 | 6 | 10 | 6 |
 | Minutes, corrected | 18 | 6 | 7 | 17 | 10 |
 
-## Results on the test periods
-
-On 10 MB, with seeds 51 to 53 on `wifi` and 51 elsewhere. The test period of `wifi` was seen once before the input noise was
-raised from 0.3 to 1.0. That change was then chosen on the inner split.
-
-| `sparsefed simulate`, one day | `wifi` (`351edcc`) | `abilene` (`52a7f58`) | `cesnet` (`52a7f58`) |
-|---|---|---|---|
-| Gain; the aim | 6.7, 7.0, 7.0; 7.3 | 2.6; 3.0 | 0.2; 0.5 |
-| Of which training adds; the aim | 0.9, 1.2, 1.2; 1 | 0.3 | 0.0 |
-| Minutes; the aim | 17, 17, 21; 15 | 21; 20 | 10; 7 |
-| Gain and minutes with an input noise of 0.3 | 6.7, 6.8, 6.5 and 11, 14, 12 | | |
-
-Without sockets (`split=0.75`), `wifi` gains 6.7, 6.2 and 6.8 after 0.05 days, above 80% of central LightGBM's gain (5.8).
-It gains 6.9, 6.9 and 7.0 after 7 days, with an interval of about 5.5 to 8.8, so it does not drift. **4 to 8 of the 100 access
-points are over 5% worse than without a version**; the aim was 3. With the noise of 0.3 and seed 51, a day on 100 kB gave 6.9, and
-15,000 parameters on 9,230 bytes gave 6.2. On `builtin`, the aim of 25% fewer minutes is missed on the inner split (17%), and no
-generator was run through `simulate`, nor was its onset recall compared.
+[remaining-gaps.md](remaining-gaps.md) continues this entry, and has the results on the test periods. The figures here are from before it.
 
 ## Decisions
 
@@ -51,7 +35,7 @@ generator was run through `simulate`, nor was its onset recall compared.
 nine times as large at the default size. Full training was not measured here; the prototype's was 0.2 points better on `wifi`.
 
 **The correction shifts probabilities, not quantiles.** The pretrained quantiles stay as thresholds, and the fleet learns the
-logit of an outcome below each, with a log loss. Three terms (shift, tilt, curvature) serve all nine levels.
+logit of an outcome below each, with a log loss. Three terms (shift, tilt, curvature) serve all levels.
 
 | Frozen | Minutes, `builtin` at 0.04 days | Brier score | Minutes, `wifi` | Brier score |
 |---|---|---|---|---|
@@ -137,11 +121,3 @@ The higher noise cost nothing on `builtin`, `abilene` and `cesnet`. The entry's 
 
 - **Cost.** One evaluation of the statistics takes about 5 ms for one row of a history of 8,070 rows with four columns, on a busy
   machine. Without `target_scale` there are two. A training contact takes 10 to 14 ms more.
-
-## What to try next
-
-1. Longer pretraining, and a prior with arbitrary strict periods. It is the only change that has moved `abilene`.
-2. Average the published versions. The gain on `wifi` moves by 0.6 points between checkpoints of one run.
-3. Train the correction on the mix's residual, or adapt the frozen layers with low-rank terms.
-4. Share the statistics of the own scale between the two evaluations, and keep their cumulative sums between rows.
-5. Let a device check the corrected probabilities. It now judges the correction only by its mean.
