@@ -118,3 +118,11 @@ def test_job_is_not_forecast_from_rows_that_an_agent_has_dropped(tmp_path):
         telemetry.values[start : start + 30, 0] = 2_000 + np.arange(30)
     expected = emit_forecast(tmp_path, telemetry, row_count)
     assert simulate_forecast(telemetry, row_count, row_count) == pytest.approx(expected, rel=1e-4)
+
+
+def test_rows_without_faults_are_not_cleaned_one_by_one_beyond_the_row_limit():
+    telemetry = generate_office(1, 5, 2, 20)
+    views = CleanedViews(telemetry, telemetry.row_count - 120, row_limit=1_000)
+    with mock.patch.object(views, "_clean_rows", wraps=views._clean_rows) as clean_rows:
+        views.get_scored_telemetry()
+    assert clean_rows.call_count < 20

@@ -6,7 +6,6 @@ parts, each on its own grid. `confirm_forecasts` commits that they are written. 
 read during a backlog.
 """
 
-from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -42,10 +41,7 @@ _UNTRAINABLE_VALUE_FAULTS = DeviceFault.COUNTER | DeviceFault.STUCK
 
 def clean_newest_rows(rows: Telemetry, row_limit: int) -> tuple[CleanedTelemetry, Floats]:
     """Return the newest `row_limit` of `rows`, and the first column of all `rows`, both cleaned."""
-    newest = rows.select_newest_rows(row_limit)
-    if rows.row_count > row_limit:  # A view would keep the other rows in memory.
-        newest = replace(newest, values=newest.values.copy())
-    cleaned = clean_telemetry(newest)
+    cleaned = clean_telemetry(rows.select_newest_rows(row_limit))
     if rows.row_count <= row_limit:
         return cleaned, cleaned.telemetry.values[:, 0]
     target = clean_telemetry(rows.select_columns(rows.columns[:1])).telemetry
