@@ -87,3 +87,38 @@ The round of 5,000 updates on 3 nodes of one 8-core virtual machine, alternating
 which differ in the gateways too: the controllers used 5.7, 6.1 and 5.1 against 4.0, 3.5 and 3.3 CPU
 seconds, and published 1.14, 1.15 and 0.85 against 0.70, 0.46 and 0.59 s after the seal. The kernel is
 1.7 s of that, and the event loop, which copies the payloads, 0.6 s.
+
+## The third kernel
+
+The second kernel spent about 20 instructions on a value. The third decodes chunks of 1,024 values with tables and vector instructions, and
+adds them directly to the sum. A chunk may extend beyond its tile, so no value is compared with the tile's end, and one path serves every Rice parameter.
+Lowest ns per value of 9 interleaved calls with 24 MB, on an overloaded Xeon; each pair of rows is one run:
+
+| Kernel | Real size: generated | Trained | 1,625,000: generated | Trained |
+|---|---|---|---|---|
+| The second | 5.8 | 4.2 | 5.4 | 9.2 |
+| Chunks of 512; only their decoding | 3.4; 1.4 | 2.2; 1.1 | 4.1; 2.6 | 3.2; 2.3 |
+| The second, in a slower minute | 8.7 | 6.7 | 8.7 | 14.2 |
+| Chunks of 512; with the next block prefetched; with the sum prefetched too | 5.5; 5.4; 4.2 | 3.7; 3.3; 3.4 | 6.2; 4.5; 4.2 | 5.0; 4.7; 4.8 |
+
+Chunks of 256 were 2 to 45% slower, and those of 1,024 up to 11% faster. A function that can raise made Numba count references to its arrays, with
+atomic instructions on a buffer that all threads share. Removing those gave no gain that this machine could show.
+
+SHA-256 releases the GIL for each update, and twelve readers contended for it. Verifying one segment at a time took the whole merge of 5,000 small
+trained updates from 0.59 to 0.32 CPU seconds (one run each).
+
+`experiments/cluster/version_step.py`, 5,000 updates, three alternating runs on 4 cores of an EPYC VM. The merge includes SHA-256, but no read of a file:
+
+| CPU seconds; wall seconds | Merge: 0.3.1 | `128ac4b` | Step and moves: 0.3.1 | `128ac4b` |
+|---|---|---|---|---|
+| Real size, generated | 2.69 to 2.84; 0.94 | 1.85 to 1.91; 0.60 | 0.83 to 0.98; 0.56 | 0.85 to 1.01; 0.48 |
+| Real size, trained | 2.30 to 2.44; 1.44 | 0.99 to 1.05; 0.58 | 0.76 to 0.84; 0.44 | 0.78 to 0.81; 0.39 |
+| 1,625,000, trained | 0.61 to 0.69; 0.50 | 0.18 to 0.20; 0.18 | 0.09 to 0.11; 0.07 | 0.10 to 0.11; 0.06 |
+
+The master weights, the optimizer and the moves are bit-identical to those before these changes. The step's CPU is unchanged; selecting the moves on several
+threads only shortened it. What stands in the way:
+
+- 220 eigendecompositions take 0.5 s, or 40% of the step. NumPy computes them in double precision. Single precision, a warm start from the last
+  version's vectors, or a decomposition every few versions would change the results. None can start before the seal, because the factors depend on the sum.
+- The rest is spread over 50 lines of NumPy, none above 5%. Fusing them needs Numba, which small models would compile for seconds, or a second implementation.
+- Of the merge, SHA-256 is about 0.4 s. Each 24 MB of payloads also passes over the whole sum, and a larger group costs the leader's memory.

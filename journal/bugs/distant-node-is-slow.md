@@ -20,3 +20,8 @@ suffices: the file `round-trips` must be deleted too.
 
 **Tests.** `test_near_node_that_restarts_during_a_delay_is_slow` and `test_node_that_is_distant_from_its_start_keeps_serving`.
 The second used to restart a near node during a delay, which is the first one's fault, so it now deletes that file.
+
+**Third fix.** Each probe now carries the node's shortest round trip, and the voters store it. A node with an empty disk adopts those, so only a new name or
+host remains undecidable. A node that lacks only `round-trips` does not, because deleting that file is how an operator declares a new distance.
+Treating every distant newcomer as slow for some minutes was rejected: a voter in another region would not become ready.
+The expected failure had the same inputs as the test of a distant node. `test_near_node_with_an_empty_disk_is_slow_during_a_delay` wipes the disk instead.
