@@ -1,6 +1,7 @@
 """Counts status 503 and changes of leader while a fleet's bursts fill links of 5 Mbit/s.
 
 As root: unshare --net python -m experiments.cluster.saturated_links DURATION_SECONDS
+The verification at the end downloads models over those links, which takes many minutes.
 """
 
 import subprocess

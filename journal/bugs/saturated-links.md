@@ -34,7 +34,20 @@ answer for over 2 s. So 4 and 6% of the requests got 503, and the lease, which e
 one run each, on a busy machine, and the attempt was based on a slightly older commit. The queues still dropped packets, probably
 because of the devices' own transfers, which the limit does not cover.
 
-That has no small fix. etcd's messages share the link's queue with the blobs and the devices, and a priority needs the network's
-configuration. Longer timeouts and a longer lease would delay every real failover.
-`test_upload_is_acknowledged_while_all_links_have_full_queues` is expected to fail. It stands in for the queues with a delay of
-9.6 s between all nodes. That is longer than the measured stalls, so that a round trip exceeds every timeout of a read.
+etcd's messages share the link's queue with the blobs and the devices, and a priority needs the network's configuration.
+
+**Third fix.** Longer timeouts would delay every real failover, so they apply only for 60 s after a node's own or a voter's link was saturated. The delay
+of etcd's hedged reads stays short, and [the standby](../standby.md) publishes while the lease lasts longer. One run each, at 5 Mbit/s with 300 devices:
+
+| Change | Seconds | Requests with status 503 | Changes of the lease |
+|---|---|---|---|
+| The standby, and a lease that ignores time without a quorum | 90 | 314 of 2,942, all from etcd's read timeout | 0 |
+| 12 s more for etcd, and a lease of 15 s | 90 | 21 of 2,741, all from a blob's timeout | 0 |
+| 20 s more for a blob | 150 | 0 of 3,858 | 0 |
+| The same, on a machine with a load average of 120 to 175 | 2,050 | 49 of 34,021, and one isolation; 23 more had no response in 20 s | 0 |
+
+In the long run, the standby also merged 20 of 58 versions, which it took for overdue. etcd's own elections were not counted.
+`experiments/cluster/saturated_links.py` shapes such links, under the load of `bench fleet`.
+
+The expected failure stood in for the queues with a delay of 9.6 s between all nodes. No queue here exceeds 0.4 s, and etcd cannot elect a leader across such a delay.
+`tests/cluster/test_saturated_links.py` now tests the detection and the timeout separately.
