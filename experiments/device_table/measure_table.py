@@ -3,7 +3,7 @@
 Usage: python -m experiments.device_table.measure_table slots|lmdb DIRECTORY DEVICE_COUNT
 
 It needs the package `lmdb`. Devices are enrolled, and each is then rewritten once with the record
-of an active device, in the strided order of a fleet's rounds. Times are CPU seconds.
+of an active device, in an order that is random within each 100,000. Times are CPU seconds.
 """
 
 import gc

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 import sparsefed
 from sparsefed.coordinator.devices.flat_records import FlatRecord
+from sparsefed.coordinator.devices.records import decode_record
 from sparsefed.coordinator.migration.devices import convert_record
 from sparsefed.coordinator.state.records import encode_value
 from sparsefed.device.enrollment import exchange
@@ -293,7 +294,8 @@ def test_state_of_an_earlier_release_gets_its_unit_id_from_the_next_reply(agent)
 
 def test_stored_record_gets_the_same_unit_id_in_every_backup():
     def convert_to_unit_id(record, **changes):
-        return convert_record(encode_value(replace(record, **changes))).enrollment.unit_id
+        value = convert_record(encode_value(replace(record, **changes)))
+        return decode_record(value).enrollment.unit_id
 
     keyless = FlatRecord("ap", "Oslo", 128, 0, enrollment_id=1)
     keyed = replace(keyless, factory_key_digest=bytes(16))
