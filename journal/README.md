@@ -56,6 +56,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Owners for the coordinator's state](state-owners.md)
 - [The record log](record-log.md)
 - [A model of the record log](record-log-model.md)
+- [Backups, the migration and recovery on the record log](record-log-operations.md)
 - [The device table, compact records and the totals](device-table.md)
 - [A quorum and pace that follow participation](participation.md)
 - [Downloads without training, and storms](synchronization.md)

@@ -1,0 +1,46 @@
+# Backups, the migration and recovery on the record log
+
+**Problem.** With 6,000,000 records in etcd, `backup` had not ended after 150 s and its client had grown to 2.9 GiB, and a killed voter rejoined
+after 339 s. A prototype of [the log](record-log.md) still took 20 s to rejoin, although its etcd had only 63 MiB.
+
+## Backup and restore
+
+The rejected options were not built.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Where the records come from | Pages of any node's table, and then the head and the accepted segments | A new checkpoint is one position, but writes the whole fleet to three disks, and its head would still be older than the segments |
+| How the client streams | The file has the records first, then the header, and the receipts that the records may lack. `restore` applies those | With the header first, the client must hold every record until it knows the receipts |
+| Which records `restore` decodes | Those that the hashes in the summary rows select: revoked, named, with a receipt, or with an ID that occurs twice | Decoding all, with a dictionary of all IDs, takes gigabytes |
+| How records enter a cluster | As the chunks of a new log's first checkpoint, in the transaction that ends the restore | Batches would need a transaction each, and a way to forget an interrupted restore |
+
+A backup therefore has no log and no unfiltered segment. Its records are not of one position: each is at least as new as the backup's start, and
+the receipts make it agree with the head.
+
+**Wrong guess:** filtering the segments moved them to the end of the download. Their blobs expire first, which a test noticed.
+
+## Migration
+
+One transaction compares and deletes 2,000 old keys, and stores the pointer of the blob that holds them. Converting all and deleting later would
+be simpler, but a request of an earlier release compares only its own record, so it could commit after its conversion and be lost.
+
+The keys that split etcd's verification into ranges stay, although they serve only a large etcd: a voter that is killed during the migration must
+still verify one. etcd never shrinks its file, and a rejoin copies the free pages too, so a member defragments a file that is three quarters empty.
+
+## Where a rejoin's time went
+
+A model of 1,625,000 parameters, about 64,000 keys of 150 bytes and 60 writes a second, with three nodes on four cores. These are single
+timelines. A killed voter was ready after 8.5 and 12.0 s, and two after 20.6 s.
+
+| Cause | Cost | Change |
+|---|---|---|
+| Numba compiled a kernel before the supervisor forked anything | 1.3 to 3.5 s | Only the gateways wait for it |
+| A new learner serves clients only after it has applied an entry that it proposes. In 2 of 4 rejoins it waited for that request's timeout, presumably because the leader's snapshot already had the entry | 6 s | A learner that is silent for 1 s after its copy is restarted once |
+| The surviving voter waited for two failed reads before it stopped for a cold start | 2 s | One suffices if a majority reports that it is stopped |
+| It then ignored SIGTERM, because it could not hand over the leadership | 1 s | It is killed |
+| Each start from a disk decoded the whole log four times, without a schema | 0.7 s a pass for 60,000 entries | A schema for the frequent records; two of the passes decode only the end |
+
+Afterwards, with as many keys but a log of 4,000 entries, one voter took 5.3 to 7.1 s (4 runs), and two voters had a quorum again after 7.8 s.
+Every start also verifies the node's blobs, now in groups instead of one thread switch for each of tens of thousands of batches.
+
+Readiness used to learn of an unverified copy of etcd's database from a poll. Each request now checks the file.
