@@ -18,7 +18,7 @@ differ, either can apply more writes. A hidden deletion also looked like a hidde
 - The check of the file refuses a gap in the revisions after the last compaction, so most hidden records need no second member.
 - A copy is compared at its own revision if the peers have reached it, and is not verified during a tie of revisions. Otherwise
   it could be verified just below its extra write, and become a second witness.
-- Equal values with different revisions are rewritten only if nothing else differs, because that compacts the evidence.
+- Equal values with different revisions are rewritten only if nothing else differs, because that compacts the evidence. They are now [never rewritten](rewritten-log-entry.md).
 
 **Failed attempt.** The first check of the log took a request to etcd's v2 store for an alarm, and accepted every index. Both
 databases were kept, but the cluster stayed unready. That is the outcome of any tie without evidence.

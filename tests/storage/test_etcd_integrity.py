@@ -22,7 +22,12 @@ from sparsefed.cluster.node.runtime import Node
 from sparsefed.coordinator.migration.split_keys import list_split_keys
 from sparsefed.storage.checksummed_store import FORMAT_KEY
 from sparsefed.storage.etcd_store import EtcdBackend, EtcdStore
-from sparsefed.storage.etcd_verification import CorruptMemberError, scrub_member
+from sparsefed.storage.etcd_verification import (
+    CorruptMemberError,
+    VerificationProgress,
+    scrub_member,
+    verify_learner,
+)
 from sparsefed.storage.metadata import Entry, MetadataUnavailableError, get_key_range
 from tests.support.corruption import flip_bits, truncate_etcd_log
 from tests.support.etcd import (
@@ -279,6 +284,29 @@ async def test_one_peer_refutes_a_crashed_member_with_an_old_value(cluster, memb
                 await asyncio.wait_for(scrub, TIMEOUT_SECONDS)
 
     await wait_for_repair(cluster, members, await peer.read_record(entry.key))
+
+
+async def test_tie_of_two_members_changes_no_revision(cluster, members, entry):
+    """The revisions of the record log's entries are their order."""
+    peer, member, _ = members
+    address = peer.endpoint.address
+    node = Node(cluster.config, "node0", cluster.config.directory / "unused")
+    with pause_process(member.node, "member"):
+        record = await member.corrupt_field(entry.key, "mod_revision")
+
+        async with aclosing(node.create_etcd_client([address, member.endpoint.address])) as client:
+            arguments = client, address, list_split_keys, VerificationProgress(), SilentWitnesses()
+
+            async def compare_members():
+                with pytest.raises(MetadataUnavailableError) as error:
+                    await verify_learner(*arguments, has_vote=True)
+                if "disagree" not in str(error.value):
+                    raise error.value
+
+            await retry_until_available(compare_members)
+
+    await wait_for_repair(cluster, members, record)
+    await check_reads(member, entry)
 
 
 def test_flipped_page_number_or_record_offset_is_found_in_the_file(members, tmp_path):

@@ -5,6 +5,7 @@ it gets a vote. Until then it refuses linearizable reads, so it cannot confirm a
 A voter that lags behind the leader's log gets that file too. Until such a copy has been verified,
 it and its source count as one witness. In a tie, a verified file is discarded only if its history
 proves the damage: a member that is behind may have refused a write that the others wrongly applied.
+A disputed key is never written again, because its revision can be its position in the record log.
 """
 
 import asyncio
@@ -183,8 +184,6 @@ class _Verification:
         self._witnesses = witnesses
         self._role = role
         self._disputes: list[Dispute] = []
-        self._equal_values: dict[bytes, bytes] = {}
-        """The disputed keys whose copies differ only in their revisions."""
         self._has_revision_tie = False
 
     async def compare_keys(
@@ -331,8 +330,6 @@ class _Verification:
                 # A crash alone is no proof, but preferring the newer copy cannot lose a write.
                 if self._role is _Role.CRASHED_VOTER and own_revision < other_revision:
                     raise CorruptMemberError(f"{key!r} is missing or old after a crash")
-                if dispute.own_copy and len({copy and copy[0] for copy in copies.values()}) == 1:
-                    self._equal_values[key] = dispute.own_copy[0]
                 self._disputes.append(dispute)
 
     def _find_dispute(
@@ -369,10 +366,6 @@ class _Verification:
             if self._disputes and await self._has_lost_records(revision):
                 raise CorruptMemberError(f"it lacks a change, and differs at {subject}")
             _logger.warning("etcd_members_disagree", subject=subject)
-        # The compaction of a rewrite would remove the revisions that decide any other difference.
-        if len(self._equal_values) == len(self._disputes) and not self._has_revision_tie:
-            for key, value in self._equal_values.items():
-                await _rewrite_equal_values(self._client, key, value)
         raise MetadataUnavailableError(f"the etcd members disagree on {subject}")
 
     async def _has_lost_records(self, revision: int) -> bool:
@@ -418,13 +411,3 @@ def _select_plausible(key: bytes, copies: Mapping[EtcdEndpoint, Copy]) -> dict[E
         for endpoint, copy in copies.items()
         if copy is None or (copy in intact if intact else not is_damaged(key, copy[0]))
     }
-
-
-async def _rewrite_equal_values(client: EtcdClient, key: bytes, value: bytes) -> None:
-    """Give `key`, which has `value` on all members, the same new revision on each."""
-    request = rpc_pb2.TxnRequest()
-    request.compare.add(key=key, target=rpc_pb2.Compare.VALUE, value=value)
-    request.success.add(request_put=rpc_pb2.PutRequest(key=key, value=value))
-    revision = (await client.write("Txn", request)).header.revision
-    # The wrong record would otherwise stay in the history of a leader and of its copy.
-    await client.write("Compact", rpc_pb2.CompactionRequest(revision=revision, physical=True))
