@@ -8,16 +8,22 @@ import numpy as np
 from msgspec.structs import replace
 
 from sparsefed.cluster.config.creation import create_cluster
+from sparsefed.coordinator.devices.keys import LOG_PREFIX, TABLE_CHECKPOINT_KEY
+from sparsefed.coordinator.devices.log_format import SEED_REVISION, TABLE_KIND, encode_rows
+from sparsefed.coordinator.devices.log_pages import start_log
+from sparsefed.coordinator.devices.store import create_rows
 from sparsefed.coordinator.downloads.differences import DifferenceStore
 from sparsefed.coordinator.fleet.keys import CLOCK_KEY
 from sparsefed.coordinator.gateway.device_listener import serve_devices
 from sparsefed.coordinator.gateway.handler import Gateway
 from sparsefed.coordinator.leader.publisher import Publisher
 from sparsefed.coordinator.models.epochs import create_epoch
-from sparsefed.coordinator.models.keys import EPOCH_KEY, HEAD_KEY
-from sparsefed.coordinator.models.records import Head
+from sparsefed.coordinator.models.keys import EPOCH_KEY, HEAD_KEY, SEGMENT_PREFIX
+from sparsefed.coordinator.models.records import Head, Segment
+from sparsefed.coordinator.models.segments import select_accepted
 from sparsefed.coordinator.state import records
 from sparsefed.coordinator.state.schema import encode_control
+from sparsefed.coordinator.state.transactions import Transaction
 from sparsefed.local_cluster.launcher import create_local_node
 from sparsefed.model.digest import compute_model_digest
 from sparsefed.network.listening import create_server_socket
@@ -91,18 +97,30 @@ class ThreadedCoordinator:
         return self._run(self._harness.read_record(self._harness.devices[device_number]))
 
     def copy_metadata(self):
-        """Return every value but the clock's. No blob is ever deleted here."""
-        entries = self._run(self._context.metadata.read_range("", "~"))
-        return {entry.key: entry.value for entry in entries if entry.key != CLOCK_KEY}
+        """Return the values and the device records. No blob is ever deleted here."""
+        values = self._read_values()
+        proposed = {
+            key: records.decode_value(Segment, values.pop(key))
+            for key in list(values)
+            if key.startswith(SEGMENT_PREFIX)
+        }
+        for key, segment in self._run(select_accepted(self._context.log, proposed)).items():
+            values[key] = records.encode_value(segment)
+        return values, self._run(self._context.devices.read_range(range(len(self.credentials))))
 
-    def restore_metadata(self, values, is_new_epoch=True):
-        """Restore `values` under the running gateway: from a backup, or as copied files."""
-        deleted_ranges = [get_key_range(key) for key in self.copy_metadata().keys() - values]
+    def restore_metadata(self, copy, is_new_epoch=True):
+        """Restore `copy` under the running gateway: from a backup, or as copied files."""
+        values, devices = copy
+        deleted_ranges = [get_key_range(key) for key in self._read_values().keys() - values]
         if is_new_epoch:
             head = records.decode_value(Head, values[HEAD_KEY])
             epoch = create_epoch(compute_model_digest(self.manifest), head.version)
             values = values | {EPOCH_KEY: records.encode_value(epoch)}
-        self._run(self._context.metadata.transact({}, values, deleted_ranges))
+        rows = create_rows([device._replace(revision=SEED_REVISION) for device in devices])
+        chunk = self._run(self._context.blobs.write(TABLE_KIND, 0, encode_rows(rows)))
+        transaction = Transaction({}, dict(values), deleted_ranges)
+        self._run(start_log(self._context.metadata, transaction, [chunk]))
+        assert self._run(transaction.commit(self._context.metadata))
         self._harness.publisher = Publisher(self._context)
 
     def set_daily_bytes(self, daily_bytes):
@@ -111,6 +129,12 @@ class ThreadedCoordinator:
         control = replace(control, plan=replace(control.plan, daily_bytes=daily_bytes))
         puts = encode_control(control)
         self._run(self._context.metadata.transact({}, puts))
+
+    def _read_values(self):
+        """Omit the clock, and the log, whose order is in revisions that cannot be restored."""
+        entries = self._run(self._context.metadata.read_range("", "~"))
+        omitted = CLOCK_KEY, LOG_PREFIX, TABLE_CHECKPOINT_KEY
+        return {entry.key: entry.value for entry in entries if not entry.key.startswith(omitted)}
 
     def _run(self, coroutine):
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
