@@ -16,7 +16,19 @@ the interpreter: each request had a task, two timeouts, an interim timer, two fu
 
 ## Result
 
-[Performance](../docs/performance.md#coordinator) has the figures.
+Both aims are missed. All runs at `005e93b`, which has the record log too; [Performance](../docs/performance.md#coordinator) has the method.
+
+| | Runs | Baseline | Ratio of medians | Aim |
+|---|---|---|---|---|
+| A contact with training, ms | 2.92, 3.29, 2.91 | 0.3.1: 4.74, 4.66, 4.98 | 0.62 | 0.4 |
+| Without training, ms | 2.74, 2.95, 2.77 | 0.3.1: 2.93, 3.00, 2.99 | 0.93; 0.58 of its contact with training | 0.25 |
+| The round, updates/s | 1,369, 1,313, 1,412 | Flower: 257, 285, 287 | 4.8 | 10 |
+| The round, CPU s | 26.6, 27.5, 24.8 | Flower: 19.4, 17.5, 17.4 | 1.5 | 0.8 |
+
+At 400 contacts/s, the processes other than the gateways take 1.3 ms a contact with or without training, so their cost follows the time and
+the batches. That alone exceeds the second aim. Without training the gateways gain only 14%, and the storage processes take twice the
+released time, probably because every batch now writes a blob of records. Ten times Flower leaves 1.75 s for a round, of which the
+publication takes 0.9. The round's earlier 23.0 s, with two gateways per node and without the log, suggest that twelve gateways cost CPU.
 
 ## Each change by itself
 
