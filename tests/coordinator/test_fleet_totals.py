@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from sparsefed.budget.sites import SiteSettings
+from sparsefed.coordinator.devices.records import Contact, DeviceRecord, Ledger
 from sparsefed.coordinator.devices.store import StoredDevice
 from sparsefed.coordinator.devices.totals import scan as scan_module
 from sparsefed.coordinator.devices.totals import scanner as scanner_module
@@ -191,3 +192,25 @@ async def test_reports_of_a_large_fleet_are_a_stable_sample(fleet, monkeypatch):
 
     assert samples[0] > samples[1] > samples[2]
     assert len(samples[2]) == pytest.approx(len(samples[0]) / 8, rel=0.2)
+
+
+async def test_byte_counts_above_two_gibibytes_are_not_clamped(fleet):
+    fleet.view.sites["large"] = SiteSettings(daily_bytes=5_000_000_001)
+    time, day = fleet.view.time, fleet.view.clock.day
+    devices = []
+    for device, (charged_bytes, metered_bytes, check_in_time) in zip(
+        await fleet.context.devices.read_devices([10, 11]),
+        [(3_000_000_000, 4_000_000_000, time - 40_000), (6_000_000_000, 0, time)],
+        strict=True,
+    ):
+        record = DeviceRecord(
+            replace(device.record.enrollment, site="large", revoked=False, enrollment_id=1),
+            Ledger(day, charged_bytes, metered_bytes, daily_bytes=5_000_000_001),
+        ).replace_progress(contact=Contact(check_in_time, 700, 1, 0, round_seconds=60))
+        devices.append(device._replace(record=record))
+    assert await fleet.context.devices.write_records(devices)
+
+    site = (await FleetScanner(fleet.context).scan(fleet.view)).summary.sites["large"]
+
+    assert (site.used_bytes, site.maximum_used_bytes) == (10_000_000_000, 6_000_000_000)
+    assert site.activities == {Activity.UNREACHABLE: 1, Activity.OVER_BUDGET: 1}

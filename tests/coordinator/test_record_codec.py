@@ -5,7 +5,11 @@ from msgspec.structs import replace
 from sparsefed.coordinator.devices import records
 from sparsefed.coordinator.devices.names import NAME_HASHES, hash_device_id
 from sparsefed.coordinator.devices.records import decode_record, encode_record
-from sparsefed.coordinator.devices.summary_row import SUMMARY_BYTES, summarize_record
+from sparsefed.coordinator.devices.summary_row import (
+    SUMMARY_BYTES,
+    summarize_record,
+    unpack_byte_count,
+)
 from sparsefed.protocol.messages import Part
 
 PART = Part(0, 1, 2, 0, 9, 9, 7)
@@ -37,5 +41,6 @@ def test_counts_beyond_the_summary_row_are_clamped_there_and_kept_in_the_record(
 
     assert decode_record(encode_record(record)) == record
     row = summarize_record(record)
-    assert row.held_version == row.metered_bytes == row.agent_version == 2**31 - 1
+    assert row.held_version == row.agent_version == 2**31 - 1
+    assert unpack_byte_count(row.metered_bytes) == 2**41 - 1024
     assert (row.time, row.faults, row.interval_seconds) == (1.5, 1, 2**16 - 1)

@@ -56,6 +56,8 @@ _UNSERVED_REASONS = frozenset(
 _U8 = Annotated[int, "B"]
 _U16 = Annotated[int, "H"]
 _I32 = Annotated[int, "i"]
+_ByteCount = Annotated[int, "i", "a result of pack_byte_count"]
+_MAXIMUM_I32 = 2**31 - 1
 
 
 class SummaryRow(NamedTuple):
@@ -71,10 +73,10 @@ class SummaryRow(NamedTuple):
     site_hash: Annotated[int, "Q"]
     day: _U16
     interval_seconds: _U16
-    charged_bytes: _I32
-    metered_bytes: _I32
+    charged_bytes: _ByteCount
+    metered_bytes: _ByteCount
     """From `get_metered_bytes`."""
-    daily_bytes: _I32
+    daily_bytes: _ByteCount
     agent_version: _I32
     acknowledged_version: _I32
     faults: _U16
@@ -85,7 +87,7 @@ class SummaryRow(NamedTuple):
     next_check_in: Annotated[float, "d"]
     round_seconds: _I32
     held_version: _I32
-    known_daily_bytes: _I32
+    known_daily_bytes: _ByteCount
     """The last budget that a reply has told the device, or 0."""
     transfer_bytes: _I32
     report_version: _I32
@@ -107,6 +109,9 @@ _get_surge_fields = attrgetter(
 _CODES = {name: get_args(hint)[1] for name, hint in SummaryRow.__annotations__.items()}
 _STRUCT = struct.Struct("<" + "".join(_CODES.values()))
 _MAXIMUMS = [None if code == "d" else int(np.iinfo(code).max) for code in _CODES.values()]
+_BYTE_COUNT_INDICES = [
+    index for index, hint in enumerate(SummaryRow.__annotations__.values()) if hint == _ByteCount
+]
 
 SUMMARY_BYTES = _STRUCT.size
 SUMMARY_DTYPE = np.dtype([(name, "<" + code) for name, code in _CODES.items()])
@@ -183,7 +188,19 @@ def encode_summary(record: "DeviceRecord") -> bytes:
     try:
         return _STRUCT.pack(*values)
     except struct.error:
-        return _STRUCT.pack(*map(_clamp_value, values, _MAXIMUMS))
+        clamped = list(map(_clamp_value, values, _MAXIMUMS))
+        for index in _BYTE_COUNT_INDICES:
+            clamped[index] = pack_byte_count(int(values[index]))
+        return _STRUCT.pack(*clamped)
+
+
+def pack_byte_count(count: int) -> int:
+    """Return `count`, or from 2 GiB on its negated number of whole KiB. A budget can be 1 TiB."""
+    return count if count <= _MAXIMUM_I32 else -min(count // 1024, _MAXIMUM_I32)
+
+
+def unpack_byte_count(value: int) -> int:
+    return value if value >= 0 else -1024 * value
 
 
 def summarize_record(record: "DeviceRecord") -> SummaryRow:

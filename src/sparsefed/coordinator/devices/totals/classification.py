@@ -15,7 +15,12 @@ from sparsefed.budget.costs import CONTACT_OVERHEAD_BYTES, compute_payload_expan
 from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS, SiteSettings
 from sparsefed.coordinator.devices import summary_row
 from sparsefed.coordinator.devices.records import DeviceRecord
-from sparsefed.coordinator.devices.summary_row import SummaryRow, summarize_record
+from sparsefed.coordinator.devices.summary_row import (
+    SummaryRow,
+    pack_byte_count,
+    summarize_record,
+    unpack_byte_count,
+)
 from sparsefed.coordinator.devices.totals.activity import Activity, DeviceState, get_backoff_end
 from sparsefed.coordinator.state.cluster_time import get_day_start
 from sparsefed.coordinator.state.view import ClusterView
@@ -150,12 +155,13 @@ class DeviceClassifier:
 
 def get_used_bytes(row: SummaryRow, criteria: Criteria) -> int:
     """Return the larger of today's charged and metered bytes."""
-    return max(row.charged_bytes, row.metered_bytes) if _counts_today(row, criteria) else 0
+    used_bytes = max(unpack_byte_count(row.charged_bytes), unpack_byte_count(row.metered_bytes))
+    return used_bytes if _counts_today(row, criteria) else 0
 
 
 def is_over_budget(row: SummaryRow, criteria: Criteria, site: SiteRule) -> bool:
     """Return whether today's charged bytes exceed the budget now in force."""
-    return row.charged_bytes > site.daily_bytes and _counts_today(row, criteria)
+    return unpack_byte_count(row.charged_bytes) > site.daily_bytes and _counts_today(row, criteria)
 
 
 def has_overrun(row: SummaryRow, criteria: Criteria) -> bool:
@@ -219,7 +225,7 @@ def _explain_missed_check_in(
 ) -> int:
     """Return `default` unless the row shows the cause."""
     # A wire meter enforces the last budget that a reply has told it.
-    known_bytes = row.known_daily_bytes or site.daily_bytes
+    known_bytes = unpack_byte_count(row.known_daily_bytes) or site.daily_bytes
     if _is_ledger_current(row, criteria) and _is_spent(row, criteria, known_bytes):
         is_earlier = row.day < criteria.day or not _is_spent(row, criteria, site.daily_bytes)
         return ACTIVITY.EARLIER_METER_STOP if is_earlier else ACTIVITY.METER_STOPPED
@@ -232,11 +238,12 @@ def _is_spent(row: SummaryRow, criteria: Criteria, daily_bytes: int) -> bool:
     The meter's count is from before the transfers of the last contact.
     """
     payload_bytes = row.transfer_bytes + (criteria.upload_bytes if row.reason == Reason.NONE else 0)
-    wire_bytes = row.metered_bytes + 2 * CONTACT_OVERHEAD_BYTES
+    wire_bytes = unpack_byte_count(row.metered_bytes) + 2 * CONTACT_OVERHEAD_BYTES
     wire_bytes += round(compute_payload_expansion(daily_bytes, True) * payload_bytes)
     retransmission_bytes = compute_retransmission_bytes(daily_bytes, True)
     slack_bytes = max(compute_margin_bytes(daily_bytes), retransmission_bytes)
-    return max(wire_bytes, row.charged_bytes) + slack_bytes >= (1 - _RECOVERY_SHARE) * daily_bytes
+    used_bytes = max(wire_bytes, unpack_byte_count(row.charged_bytes))
+    return used_bytes + slack_bytes >= (1 - _RECOVERY_SHARE) * daily_bytes
 
 
 def _is_overdue(row: SummaryRow, criteria: Criteria, expected_time: float) -> bool:
@@ -281,7 +288,8 @@ def _find_obstacle(row: SummaryRow, criteria: Criteria, site: SiteRule) -> int:
         is_over = is_over_budget(row, criteria, site)
         return ACTIVITY.OVER_BUDGET if is_over else ACTIVITY.BUDGET_SPENT
     if row.reason == Reason.OVER_BUDGET:
-        is_raised = 0 < row.daily_bytes < site.daily_bytes
+        rounded_bytes = unpack_byte_count(pack_byte_count(site.daily_bytes))
+        is_raised = 0 < unpack_byte_count(row.daily_bytes) < rounded_bytes
         return ACTIVITY.EARLIER_BUDGET_SPENT if is_raised else ACTIVITY.BUDGET_SPENT
     if row.reason == Reason.TOO_MANY_REPEATS:
         return ACTIVITY.REPEATED_TRANSFER
@@ -314,6 +322,8 @@ def _classify_missing_data(row: SummaryRow) -> int:
 
 
 ROW_FUNCTIONS = (
+    pack_byte_count,
+    unpack_byte_count,
     get_used_bytes,
     is_over_budget,
     has_overrun,

@@ -1,7 +1,7 @@
 """The results of one scan of all devices.
 
-Counts and sums are exact. What needs a Python object per device comes from a sample: the whole
-fleet, or beyond `SAMPLE_SIZE` devices the same pseudorandom ones in each scan.
+Counts and sums are exact, but for `pack_byte_count`. What needs a Python object per device comes
+from a sample: the whole fleet, or beyond `SAMPLE_SIZE` devices the same pseudorandom ones.
 """
 
 import itertools
