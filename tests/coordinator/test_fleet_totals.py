@@ -166,7 +166,10 @@ async def test_next_scan_follows_a_device_to_its_new_site(fleet):
     assert scan.index.find_numbers("Lima", "", "").tolist() == [7]
 
 
-async def test_many_sites_are_counted_but_only_those_that_need_attention_are_listed(tmp_path):
+async def test_many_sites_are_counted_but_only_those_that_need_attention_are_listed(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(scan_module, "_HISTOGRAM_SITE_COUNT", 1500)
     fleet = await RandomFleet().create(tmp_path, site_count=5000)
     scan = await FleetScanner(fleet.context).scan(fleet.view)
     await fleet.context.metadata.close()

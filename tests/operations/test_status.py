@@ -1,5 +1,6 @@
 import pytest
 
+from sparsefed.coordinator.devices.totals.summary import LISTED_SITE_COUNT
 from sparsefed.coordinator.models.keys import get_quality_key
 from sparsefed.coordinator.models.store import ModelStore
 from sparsefed.operations.quality import (
@@ -88,6 +89,21 @@ def test_listing_continues_after_a_page_without_matches(cluster):
     assert len(cluster.read_status("--silent")) == 2 * DEVICE_PAGE_SIZE + 1
     wait_until(cluster.client.get_fleet)
     assert cluster.client.get_fleet().total.device_count == 2 * DEVICE_PAGE_SIZE + 1
+
+
+def test_fleet_has_all_sites_unless_the_request_limits_them(cluster):
+    sites = {f"site-{index}" for index in range(LISTED_SITE_COUNT + 2)}
+    cluster.client.enroll_devices((f"ap-{site}", site, 128) for site in sites)
+
+    def has_all_devices():
+        fleet = cluster.client.get_fleet()
+        return fleet and fleet.total.device_count == len(sites)
+
+    wait_until(has_all_devices)
+    assert cluster.client.get_fleet().sites.keys() == sites
+    assert cluster.read_status("--sites").keys() == sites
+    omitted, _ = sites - cluster.client.get_fleet(limit_sites=True).sites.keys()
+    assert omitted in cluster.client.get_fleet(omitted, limit_sites=True).sites
 
 
 def test_error_reports_are_kept_per_version_and_tier(cluster, devices):

@@ -74,7 +74,7 @@ def configure_site(arguments: argparse.Namespace, setting_changes: dict[str, obj
     with connect_operator(arguments) as client:
         if changes := setting_changes | get_site_changes(arguments):
             update_site(client, arguments.site, **changes)
-        status, fleet = client.get_status(), client.get_fleet(arguments.site)
+        status, fleet = client.get_status(), client.get_fleet(arguments.site, limit_sites=True)
     if "daily_bytes" in changes and status.device_count:  # An empty cluster may await a restore.
         record_site_budgets(arguments, status.sites)
     if fleet is not None and arguments.site not in fleet.sites:

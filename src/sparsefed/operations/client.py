@@ -138,14 +138,12 @@ class OperatorClient:
     def get_status(self) -> ClusterStatus:
         return self.request("GET", "/v1/status", None, ClusterStatus)
 
-    def get_fleet(
-        self, site: str | None = None, has_all_sites: bool = False
-    ) -> FleetSummary | None:
+    def get_fleet(self, site: str | None = None, limit_sites: bool = False) -> FleetSummary | None:
         """Return recent totals by tier and site, or None during a node's first long scan.
 
-        Of more than `LISTED_SITE_COUNT` sites, it has `site` and those that need attention most.
+        `limit_sites` keeps only `site` and the `LISTED_SITE_COUNT` sites that need attention most.
         """
-        query = {"site": [site] if site else [], "all_sites": [1] if has_all_sites else []}
+        query = {"site": [site] if site else [], "limit_sites": [1] if limit_sites else []}
         content = self._download(f"/v1/fleet?{urlencode(query, doseq=True)}".rstrip("?"))
         summary: FleetSummary | None = msgspec.json.decode(content, type=FleetSummary | None)
         return summary

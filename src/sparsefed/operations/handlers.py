@@ -110,10 +110,13 @@ class OperatorHandlers:
         return create_json_response(await read_cluster_status(self._context, self._node))
 
     async def get_fleet(self, request: web.Request) -> web.Response:
-        """The query parameters `site` and `all_sites` add sites that a large fleet's omits."""
+        """The query parameter `limit_sites` omits sites of a large fleet, but never a `site`."""
         scan, names = await self._fleet.get_scan(), request.query.getall("site", [])
-        limit = math.inf if "all_sites" in request.query else LISTED_SITE_COUNT
-        return create_json_response(scan.select_sites(names, limit=limit) if scan else None)
+        if scan is None:
+            return create_json_response(None)
+        limit = LISTED_SITE_COUNT if "limit_sites" in request.query else math.inf
+        # 200,000 sites take seconds, and the leader shares this event loop.
+        return create_json_response(await asyncio.to_thread(scan.select_sites, names, limit=limit))
 
     async def list_quality(self, request: web.Request) -> web.Response:
         last_version = int(request.match_info["last_version"])

@@ -44,7 +44,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         elif arguments.quarantined:
             data, text = _list_quarantined_devices(client)
         elif arguments.sites:
-            fleet = client.get_fleet(has_all_sites=True)
+            fleet = client.get_fleet()
             data = _convert_fleet(fleet)["sites"] if fleet else None
             text = _format_totals(fleet, partial(presentation.tabulate_sites, client.get_status()))
         else:
@@ -54,7 +54,8 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 
 def _describe_cluster(client: OperatorClient) -> tuple[object, str]:
-    fleet = client.get_fleet()  # First, because its scan updates the alert in the status.
+    # First, because its scan updates the alert in the status.
+    fleet = client.get_fleet(limit_sites=True)
     status = client.get_status()
     findings = remove_repetitions(list_findings(status, fleet))
     total = _convert_group(fleet.total if fleet else GroupSummary())
@@ -115,7 +116,7 @@ def _list_silent_devices(client: OperatorClient) -> tuple[object, str]:
 
 def _describe_site(client: OperatorClient, site: str) -> tuple[object, str]:
     devices = sorted(client.list_devices(site), key=_DEVICE_ORDER)
-    fleet, status = client.get_fleet(site), client.get_status()
+    fleet, status = client.get_fleet(site, limit_sites=True), client.get_status()
     if not devices and site not in status.sites:
         raise InputError(f"no device is enrolled at the site {site!r}")
     text = _format_table(presentation.tabulate_devices(devices))

@@ -59,6 +59,7 @@ _GOLDEN_MULTIPLIER = np.uint32(2_654_435_761)
 _SAMPLE_FIELDS = ["flags", "tier", "report_version", "report_percent", "regression_percent"]
 _SAMPLE_DTYPE = np.dtype([(name, np.int32) for name in ["number", *_SAMPLE_FIELDS]])
 _HISTOGRAM_CHUNK_SIZE = 2**18
+_HISTOGRAM_SITE_COUNT = 2**14  # 50 MB.
 
 
 class FleetScan:
@@ -300,18 +301,22 @@ class FleetScan:
         required = self._find_site_indices([*names, *self.view.sites])
         is_listed[[index for index in required if index < len(sums)]] = True
         indices = np.flatnonzero(is_listed & has_devices)
-        groups = _create_groups(sums[indices], self._count_percents(indices))
+        groups: list[GroupSummary] = []
+        for start in range(0, len(indices), _HISTOGRAM_SITE_COUNT):
+            part = indices[start : start + _HISTOGRAM_SITE_COUNT]
+            groups += _create_groups(sums[part], self._count_percents(part))
         return dict(zip((all_names[index] for index in indices.tolist()), groups, strict=True))
 
     def _count_percents(self, site_indices: NDArray[np.intp]) -> NDArray[np.int32]:
         """Return the histograms of these sites, like those of the tiers."""
         histograms = np.zeros(3 * kernel.PERCENT_COUNT * len(site_indices), np.int32)
-        offsets = np.full(len(self.directory.site_names), -1, np.int32)
+        # The last one is for the sites that a concurrent scan adds to the directory.
+        offsets = np.full(len(self._site_rules) + 1, -1, np.int32)
         offsets[site_indices] = np.arange(0, len(histograms), 3 * kernel.PERCENT_COUNT)
         percents = self._counters.percents.reshape(-1, 3)
         for start in range(0, self.device_count, _HISTOGRAM_CHUNK_SIZE):
             stop = min(start + _HISTOGRAM_CHUNK_SIZE, self.device_count)
-            starts = offsets.take(self.directory.device_sites[start:stop])
+            starts = offsets.take(self.directory.device_sites[start:stop], mode="clip")
             indices = np.flatnonzero(starts >= 0)
             starts, values = starts.take(indices), percents[start:stop].take(indices, axis=0)
             for kind in range(3):
