@@ -7,7 +7,9 @@ import random
 import shutil
 import sqlite3
 from contextlib import closing, suppress
+from unittest.mock import Mock
 
+import msgspec
 import pytest
 
 from sparsefed.coordinator.devices import log_pages
@@ -23,6 +25,7 @@ from sparsefed.coordinator.devices.log_pages import PAGE_ENTRY_COUNT
 from sparsefed.coordinator.devices.store import create_rows
 from sparsefed.coordinator.gateway.admission import Admission
 from sparsefed.coordinator.leader.publisher import Publisher
+from sparsefed.coordinator.leader.retention import save_checkpoint
 from sparsefed.coordinator.models.records import Segment
 from sparsefed.coordinator.models.segments import count_updates
 from sparsefed.coordinator.state.context import get_table_directory
@@ -31,6 +34,7 @@ from sparsefed.coordinator.state.transactions import Transaction
 from sparsefed.operations.backup import snapshot
 from sparsefed.protocol.messages import Reason, Verdict
 from sparsefed.storage.blob_directory import BlobDirectory
+from sparsefed.storage.blobs import BlobUnavailableError, Replica, get_incarnation_key
 from sparsefed.storage.metadata import CorruptMetadataError, FailoverError, MetadataUnavailableError
 from sparsefed.storage.sqlite_store import SqliteStore
 from sparsefed.storage.store_wrapper import StoreWrapper
@@ -322,6 +326,61 @@ async def test_rebuilt_leader_replays_the_outcomes_of_trimmed_batches(harness):
     harness.context, harness.publisher = lagging, Publisher(lagging)
     await harness.advance_time()
     assert await read_update_count(harness, 2) == 2
+
+
+async def test_question_about_a_deleted_segment_discards_no_table(harness):
+    """A leader that was paused can ask every other node about outcomes that they have pruned."""
+    await harness.run_round(harness.devices)
+    context, witness = harness.context, create_node(harness)
+    leader = create_node(harness, witness=witness.log.check_outcomes)
+    batch_ids = await context.model.list_batch_ids(2**62)
+    outcomes = await leader.log.read_outcomes(batch_ids)
+    assert await save_checkpoint(context, 1, b"")
+    await write_checkpoint(context)
+    await witness.log.catch_up()
+    load_id = witness.log.table.read_header().load_id
+
+    with pytest.raises(MetadataUnavailableError, match="is unknown"):
+        await leader.log.confirm_outcomes(batch_ids, outcomes)
+
+    assert witness.log.table.read_header().load_id == load_id
+
+
+async def test_checkpoint_under_restarts_of_a_replica_leaves_no_other_chunks(harness):
+    """Garbage collection keeps the chunks of failed attempts until two checkpoints later."""
+    context, key, write_numbers = harness.context, get_incarnation_key("other"), itertools.count()
+    incarnations = [await context.metadata.transact({}, {key: b""})]
+
+    class RestartingBlobs:
+        read = context.blobs.read
+
+        async def write(self, *arguments):
+            pointer = await context.blobs.write(*arguments)
+            pointer = msgspec.structs.replace(
+                pointer, replicas=(Replica("other", incarnations[-1]),)
+            )
+            assert await commit_change(context, 0, renewal_key_serial=len(incarnations))
+            if next(write_numbers) in (0, 2):
+                incarnations.append(await context.metadata.transact({}, {key: b""}))
+            return pointer
+
+    checkpoint = await write_checkpoint(dataclasses.replace(context, blobs=RestartingBlobs()))
+
+    pointers = [*checkpoint.chunks, checkpoint.outcomes]
+    assert {pointer.replicas for pointer in pointers} == {(Replica("other", incarnations[-1]),)}
+    stored_keys = BlobDirectory(context.cache_directory.with_name("blobs")).list_keys()
+    assert {key for key in stored_keys if key.startswith(TABLE_KIND)} == {p.key for p in pointers}
+    assert await read_all(create_node(harness)) == await read_all(context)
+
+
+async def test_checkpoint_without_a_witness_writes_no_chunk(harness):
+    await harness.devices[0].contribute()
+    leader = create_node(harness, witness=Mock(side_effect=BlobUnavailableError))
+
+    with pytest.raises(BlobUnavailableError):
+        await write_checkpoint(leader)
+
+    assert not any(harness.context.cache_directory.with_name("blobs").glob(f"{TABLE_KIND}.*"))
 
 
 @pytest.mark.parametrize("failing_step", range(5))

@@ -156,7 +156,8 @@ class RecordLog:
             outcomes = table.read_outcomes(batch_ids)
             if None in outcomes:
                 batch_id = batch_ids[outcomes.index(None)]
-                raise TableDamagedError(f"the outcome of batch {batch_id:x} is unknown")
+                # This is no damage: the segment may have been deleted since the caller read it.
+                raise MetadataUnavailableError(f"the outcome of batch {batch_id:x} is unknown")
             return [outcome or [] for outcome in outcomes]
 
         # An outcome never changes, so a table that has it need not be current.

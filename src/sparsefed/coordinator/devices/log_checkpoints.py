@@ -2,6 +2,7 @@
 
 One transaction stores a checkpoint and trims the log, so a crash leaves only unused blobs. The log
 keeps the entries since the previous checkpoint, so a node that is a little behind needs no rebuild.
+Unused blobs stay until two checkpoints later, so a failed commit is repeated with the same ones.
 """
 
 import asyncio
@@ -41,6 +42,7 @@ _MAXIMUM_ENTRY_COUNT = 25_000
 _DEVICES_PER_ENTRY = 4
 _CHECK_INTERVAL_SECONDS = 10.0
 _ATTEMPT_COUNT = 3
+_COMMIT_ATTEMPT_COUNT = 16
 _LISTED_PAGE_SIZE = 2048  # The other nodes' writes wait while a page is decoded.
 
 _logger = structlog.get_logger()
@@ -87,20 +89,34 @@ async def _attempt_checkpoint(context: CoordinatorContext) -> TableCheckpoint | 
     number = log_pages.get_next_number(previous)
     with ExitStack() as stack:
         snapshot = await context.log.read(lambda table: stack.enter_context(table.open_snapshot()))
-        position, chunks, remaining = snapshot.position, list[BlobPointer](), snapshot.read_chunks()
+        position, blobs, remaining = snapshot.position, list[BlobPointer](), snapshot.read_chunks()
+        batch_ids = await context.model.list_batch_ids(position.revision)
+        lost_numbers = await context.log.read_outcomes(batch_ids)
+        await context.log.confirm_outcomes(batch_ids, lost_numbers)
         while data := await asyncio.to_thread(_encode_next_chunk, remaining):
-            chunks.append(await context.blobs.write(TABLE_KIND, number, data))
-    batch_ids = await context.model.list_batch_ids(position.revision)
-    lost_numbers = await context.log.read_outcomes(batch_ids)
-    await context.log.confirm_outcomes(batch_ids, lost_numbers)
+            blobs.append(await context.blobs.write(TABLE_KIND, number, data))
     outcomes = Outcomes(dict(zip(batch_ids, lost_numbers, strict=True)))
-    outcome_blob = await context.blobs.write(TABLE_KIND, number, encode_value(outcomes))
-    checkpoint = TableCheckpoint(number, position, previous.position, chunks, outcome_blob)
-    transaction = Transaction()
-    for blob in (*chunks, outcome_blob):
-        transaction.compare_replicas(blob)
-    log_pages.set_checkpoint(transaction, checkpoint, results.get_revision(CHECKPOINT_QUERY))
-    return checkpoint if await transaction.commit(context.metadata) else None
+    blobs.append(await context.blobs.write(TABLE_KIND, number, encode_value(outcomes)))
+    revision = results.get_revision(CHECKPOINT_QUERY)
+    for _ in range(_COMMIT_ATTEMPT_COUNT):
+        checkpoint = TableCheckpoint(number, position, previous.position, blobs[:-1], blobs[-1])
+        transaction = Transaction()
+        for blob in blobs:
+            transaction.compare_replicas(blob)
+        log_pages.set_checkpoint(transaction, checkpoint, revision)
+        if await transaction.commit_across_failovers(context.metadata):
+            return checkpoint
+        compared_keys = list(transaction.comparisons)
+        entries = await context.metadata.read(compared_keys)
+        revisions = {entry.key: entry.revision for entry in entries if entry}
+        if revisions.get(CHECKPOINT_QUERY.key) != revision:
+            is_stored = await run_query(context.metadata, CHECKPOINT_QUERY) == checkpoint
+            return checkpoint if is_stored else None
+        for index, blob in enumerate(blobs):
+            if not blob.get_comparisons().items() <= revisions.items():  # A replica has restarted.
+                data = await context.blobs.read(blob)
+                blobs[index] = await context.blobs.write(TABLE_KIND, number, data)
+    return None
 
 
 def _encode_next_chunk(chunks: Iterator[Rows]) -> bytes:
