@@ -29,6 +29,7 @@ crashes the process or shows an older copy of a record with a valid checksum; th
 - **Large folios.** The first version loaded chunks with one write each. Linux then cached the file in large folios, and ext4 took 32 µs for each later write, instead of
   3.7 µs after writes of 64 KiB (one run, busy machine).
 - **Not detected at once:** a disk that loses the writes of both a row and its slot while the node runs. The record is then valid but old, until a snapshot or a start compares the digest.
+  Only [a loss that Linux reports](bugs/table-writeback-error.md) is.
 
 ## Records
 

@@ -1,10 +1,13 @@
 """The table alone: its contract, a kill at each write, and damage to each of its files."""
 
 import contextlib
+import ctypes
+import errno
 import itertools
 import os
 import random
 import shutil
+from unittest.mock import Mock
 
 import pytest
 
@@ -17,6 +20,8 @@ from sparsefed.coordinator.devices.table import (
     snapshots,
 )
 from sparsefed.protocol.factory_proof import compute_key_selector
+
+FILES_MODULE = "sparsefed.coordinator.devices.table.files"
 
 
 class Killed(BaseException):
@@ -216,6 +221,61 @@ def test_damage_is_never_served(tmp_path, monkeypatch, name, is_open):
             assert isinstance(error, TableDamagedError) or table.get_position() is None  # noqa: PT017
             detected_count += 1
     assert detected_count > len(variants) // 4
+
+
+@pytest.mark.parametrize("error_number", [errno.EIO, errno.ENOSPC])
+def test_table_gives_no_answer_after_a_failed_writeback(tmp_path, monkeypatch, error_number):
+    """Linux reports it once, and later reads the old page from the disk."""
+    table, results = load_table(tmp_path), [-1]
+
+    def report_error(*_):
+        ctypes.set_errno(error_number)
+        return results.pop() if results else 0
+
+    monkeypatch.setattr(f"{FILES_MODULE}._sync_file_range", report_error)
+    for operation in (
+        lambda: table.read_rows([0]),
+        lambda: table.read_summaries(range(1)),
+        lambda: apply_writes(table, 2, BATCH),
+    ):
+        with pytest.raises(TableDamagedError, match="has lost a write"):
+            operation()
+    table.discard()
+    load_table(tmp_path)
+    assert table.read_rows([0]) == [(1, create_value(0))]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only a start or a checkpoint sums all rows"
+)
+def test_open_table_detects_a_record_that_is_valid_but_old(tmp_path):
+    table = load_table(tmp_path)
+    earlier = {name: (tmp_path / name).read_bytes() for name in ("rows", "slots")}
+    apply_writes(table, 2, [(0, 1, create_value(0, 5))])
+    for name, content in earlier.items():
+        (tmp_path / name).write_bytes(content)
+    with pytest.raises(TableDamagedError):
+        table.read_rows([0])
+
+
+def test_table_with_an_unreadable_header_is_not_loaded(tmp_path, monkeypatch):
+    load_table(tmp_path)
+    table = RecordTable(tmp_path)
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "pread", Mock(side_effect=OSError(errno.EIO, "Input/output error")))
+        assert table.get_position() is None
+        table.discard()
+    assert (tmp_path / "header").stat().st_size == 0
+
+
+def test_process_with_a_deleted_header_does_not_mix_two_loads(tmp_path):
+    table = load_table(tmp_path)
+    apply_writes(table, 2, BATCH)
+    (tmp_path / "header").unlink()
+
+    load_table(tmp_path)  # A restarted process finds no header.
+
+    assert (table.get_position(), table.read_rows([3])[0][0]) == (get_position(1), 1)
 
 
 def test_first_process_discards_a_table_whose_record_is_valid_but_old(tmp_path):

@@ -1,5 +1,6 @@
 """The table's files. They are read and written with system calls, so no damage causes a signal."""
 
+import ctypes
 import errno
 import os
 import time
@@ -34,6 +35,11 @@ _HEADER_READ_COUNT, _HEADER_RETRY_SECONDS = 5, 0.01
 
 _RECORDS_DECODER = msgspec.msgpack.Decoder(dict[int, StoredRecord])
 
+# Only Linux has it, and an operator's commands import this module too.
+_sync_file_range = getattr(ctypes.PyDLL(None, use_errno=True), "sync_file_range", lambda *_: 0)
+# An offset beyond the file's end, a size, and SYNC_FILE_RANGE_WAIT_BEFORE.
+_WAIT_ARGUMENTS = ctypes.c_int64(2**40), ctypes.c_int64(1), 1
+
 
 class Contents(NamedTuple):
     """The committed start of a file that only grows."""
@@ -63,6 +69,7 @@ _HEADER_DECODER = msgspec.msgpack.Decoder(Header)
 class TableFile:
     def __init__(self, path: Path) -> None:
         self._path = path
+        self._writeback_error = 0
         try:
             self.descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
         except OSError as error:
@@ -73,6 +80,9 @@ class TableFile:
 
     def get_size(self) -> int:
         return os.fstat(self.descriptor).st_size
+
+    def is_deleted(self) -> bool:
+        return os.fstat(self.descriptor).st_nlink == 0
 
     def read(self, offset: int, size: int) -> bytes:
         """Bytes beyond the file's end are zeros, which no checksum accepts."""
@@ -97,6 +107,19 @@ class TableFile:
                 size += os.pwrite(self.descriptor, data[size : size + _WRITE_BYTES], offset + size)
         except OSError as error:
             raise self._convert_error(error) from error
+
+    def check_writeback(self) -> None:
+        """Raise TableDamagedError from now on if Linux has failed to write a page to the disk.
+
+        It then drops the page, and a later read returns the old one. A wait for an unused range
+        reports such an error of the whole file, once for each descriptor, without any I/O.
+        """
+        is_failure = _sync_file_range(self.descriptor, *_WAIT_ARGUMENTS)
+        if is_failure and (number := ctypes.get_errno()) in (errno.EIO, errno.ENOSPC, errno.EDQUOT):
+            self._writeback_error = number
+        if self._writeback_error:
+            cause = os.strerror(self._writeback_error)
+            raise TableDamagedError(f"{self._path} has lost a write: {cause}")
 
     def clear(self) -> None:
         try:
@@ -141,7 +164,10 @@ class TableFiles:
     def read_header(self) -> Header | None:
         """Return None if the table is not loaded, or its header is damaged."""
         for _ in range(_HEADER_READ_COUNT):
-            data = self.header.read(0, _HEADER_BYTES)
+            try:
+                data = self.header.read(0, _HEADER_BYTES)
+            except TableDamagedError:
+                break
             if data == self._last_header[0]:
                 return self._last_header[1]
             if zlib.crc32(data[4:], _CHECKSUM_SEED) == int.from_bytes(data[:4]):
@@ -166,6 +192,7 @@ class TableFiles:
     def read_records(self, numbers: Sequence[int]) -> list[StoredRecord]:
         """The results are not verified."""
         rows = self._rows.read_items(numbers, ROW_BYTES)
+        self._rows.check_writeback()  # A row's checksum shows an old slot, but not an old row.
         slots = self._slots.read_items(numbers, SLOT_BYTES)
         extents = list(map(get_overflow_extent, slots))
         total_size = sum(size for _, size in {extent for extent in extents if extent[1] > 0})
@@ -190,6 +217,7 @@ class TableFiles:
     def read_rows(self, numbers: range) -> tuple[NDArray[Any], list[int]]:
         """Return the rows, and the numbers of those whose checksum is wrong."""
         data = self._rows.read(numbers.start * ROW_BYTES, len(numbers) * ROW_BYTES)
+        self._rows.check_writeback()
         rows = np.frombuffer(data, ROW_DTYPE)
         all_numbers = np.arange(numbers.start, numbers.start + len(numbers), dtype=np.uint64)
         is_wrong = rows["checksum"] != compute_row_checksums(rows, all_numbers)

@@ -325,7 +325,8 @@ class RecordTable:
     def _open(self) -> tuple[_OpenTable, Header | None]:
         with self._lock:
             table = self._table
-            if table and table.process_id == os.getpid():
+            # A deleted header would not show that another process has loaded the other files anew.
+            if table and table.process_id == os.getpid() and not table.files.header.is_deleted():
                 header = table.files.read_header()
                 if header and header.load_id == table.load_id:
                     return table, header
