@@ -1,4 +1,5 @@
 from bisect import bisect_left
+from collections import Counter
 from itertools import groupby
 from operator import itemgetter
 
@@ -71,3 +72,14 @@ def test_slot_boundary_belongs_to_the_slot_that_it_starts(round_seconds, slot):
     schedule = create_schedule(1, 1, round_seconds)
     start = schedule.get_slot_start(slot)
     assert schedule.get_slot(start) == schedule.get_first_slot_from(start) == slot
+
+
+@pytest.mark.parametrize("site_count", [10, 50, 900])
+def test_group_with_turns_has_devices_of_every_site(site_count):
+    """Enrollment gives the ranks to sites of equal size in rotation."""
+    schedule = create_schedule(1_000_000, 50 * 100, contacts_per_turn=50)
+    ranks = [rank for rank in range(1_000_000) if schedule.is_turn(128, rank)]
+    counts = Counter(rank % site_count for rank in ranks)
+    assert len(ranks) == 20_000
+    assert len(counts) == site_count
+    assert max(counts.values()) < 2.5 * len(ranks) / site_count

@@ -4,9 +4,9 @@ Each tier's ranks form a ring, and each slot contacts the next range of that rin
 interleaves the sites when it assigns ranks, so every slot draws on many sites.
 A plan for fewer devices than are enrolled has smaller rings, around which the ranks wrap.
 
-Every `Plan.contacts_per_turn`-th rank has turns, and the others only download. That group changes
-after a number of laps of the ring. A residual helps only a device that has several turns in a row,
-so the groups of a large fleet change rarely. See journal/synchronization.md.
+In each block of `Plan.contacts_per_turn` ranks, one has turns and the others only download. That
+group changes after a number of laps of the ring. A residual helps only a device that has several
+turns in a row, so the groups of a large fleet change rarely. See journal/synchronization.md.
 """
 
 import math
@@ -95,10 +95,16 @@ class Schedule:
             positions = self.get_ring_positions(tier, slot)
             while positions and tier_plan.device_count:
                 lap = positions[: tier_plan.device_count - positions[0] % tier_plan.device_count]
-                step = self.plan.contacts_per_turn
-                count += len(lap[-self._get_group_index(tier, lap[0]) % step :: step])
+                count += self._count_earlier_turns(tier, lap[-1]) + self.is_turn(tier, lap[-1])
+                count -= self._count_earlier_turns(tier, lap[0])
                 positions = positions[len(lap) :]
         return count
+
+    def _count_earlier_turns(self, tier: int, position: int) -> int:
+        """Count the turns before `position` in its lap."""
+        block_size = self.plan.contacts_per_turn
+        block, offset = divmod(position % self._get_ring_size(tier), block_size)
+        return block + (0 < self._get_group_index(tier, position) % block_size <= offset)
 
     @cached_property
     def _group_lap_count(self) -> int:
@@ -108,12 +114,10 @@ class Schedule:
 
     def _get_group_index(self, tier: int, position: int) -> int:
         lap, rank = divmod(position, self._get_ring_size(tier))
-        # Without the origin, each new schedule would start with the same group.
-        return rank + lap // self._group_lap_count + self._first_group_index
-
-    @cached_property
-    def _first_group_index(self) -> int:
-        return zlib.crc32(b"%d" % self.origin)
+        # Ranks repeat the order of the sites, so equal offsets in all blocks would select only some
+        # sites. Without the origin, each new schedule would start with the same group.
+        offset = zlib.crc32(b"%d %d" % (self.origin, rank // self.plan.contacts_per_turn))
+        return rank + lap // self._group_lap_count + offset
 
     def _find_position(self, tier: int, rank: int, first_slot: int) -> int:
         position = self._get_ring_position(tier, first_slot)
