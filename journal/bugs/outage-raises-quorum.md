@@ -34,4 +34,8 @@ It was dropped, because it only hides the wait. That test now also requires a ve
 suspension and for the plan, until the backoff has ended: twice the outage, and 8 hours at most. The failed attempts had let the plan shrink to the returned
 devices. It now keeps the whole fleet's quorum and pace, so fewer devices than that quorum publish nothing, and the others train no more often than before.
 The price, if the others never return: 8 hours of 6 or 12 of 100 `wifi` devices took the gain from 8.62 to 8.09 or 8.36 (`experiments/rare_turns.py minority`, one seed).
-`test_minority_trains_only_until_the_backoff_after_an_outage_has_ended` replaces the test that forbade any version, and is looser by exactly that interval.
+
+**The interval was then cut to one period.** A loss of devices without an outage also takes up to one period to show, so a minority now gets no more after an outage than at any other
+time: about one turn for each device. With 10 MB a day, an agent's backoff ends after 30 minutes at most, and the period is longer. With a small budget and a long outage,
+training can still be suspended until half of the peak is back. `test_minority_trains_for_only_one_period_after_an_outage` replaces the test that forbade any version,
+and is looser by that period.

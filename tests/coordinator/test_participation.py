@@ -365,16 +365,17 @@ async def record_outage(fleet, monkeypatch):
 
 
 @pytest.mark.parametrize("running_count", [4, 30, 108])
-async def test_minority_trains_only_until_the_backoff_after_an_outage_has_ended(
+async def test_minority_trains_for_only_one_period_after_an_outage(
     fleet, monkeypatch, running_count
 ):
     initial_plan = await train_through_outage(fleet, monkeypatch)
-    for _ in range(8):
+    period_slots = initial_plan.tiers[128].period_slots
+    for _ in range(math.ceil(period_slots) - 1):
         plan, version_count = await fleet.run_rounds(running_count, 1)
         assert plan == initial_plan
         assert running_count >= plan.quorum or version_count == 0
-    await skip_backoff(fleet)
-    assert (await fleet.run_rounds(running_count, 8))[1] == 0
+    assert 3 * period_slots + 1 < 2 * OUTAGE_ROUND_COUNT  # The others are still backing off.
+    assert (await fleet.run_rounds(running_count, 2 * math.ceil(period_slots)))[1] == 0
     assert (await fleet.run_rounds(DEVICE_COUNT, 8))[1] > 0
 
 

@@ -5,8 +5,8 @@ the peak number of contributors, and compares each count with half of it. While 
 suspended, that half is the automatic quorum. A device contributes once to a version, so this stops
 training and discards nothing.
 
-Devices that back off after the cluster's own outage keep the state as it is. Until their backoff
-has ended, after 8 hours at most, the others train with the whole fleet's quorum and pace.
+Devices that back off after the cluster's own outage keep the state as it is, for one period between
+two contacts. The others then have about one turn each, as they do until any absence is noticed.
 journal/participation.md has the alternatives.
 """
 

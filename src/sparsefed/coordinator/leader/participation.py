@@ -243,8 +243,17 @@ def _is_suspended(control: Control) -> bool:
 def _compute_peak(
     peak: ParticipationPeak, scan: FleetScan, now: float, requires_update: bool = False
 ) -> ParticipationPeak:
-    counts = *scan.count_contributors(requires_update), scan.count_backing_off_contributors()
-    return update_peak(peak, ContributorCounts(*counts), now)
+    backing_off_count = (
+        scan.count_backing_off_contributors() if _is_outage_recent(scan.view, now) else 0
+    )
+    counts = ContributorCounts(*scan.count_contributors(requires_update), backing_off_count)
+    return update_peak(peak, counts, now)
+
+
+def _is_outage_recent(view: ClusterView, now: float) -> bool:
+    """Return whether less than one period has passed since the cluster's last outage."""
+    period_seconds = max(map(view.schedule.get_period_seconds, view.control.plan.tiers))
+    return view.clock.outage is not None and now < view.clock.outage[1] + period_seconds
 
 
 def _has_sealed_early(view: ClusterView, now: float) -> bool:
