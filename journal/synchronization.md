@@ -34,6 +34,9 @@ were within 0.3 in all four columns.
 Contacts per turn are an integer, and the period of the contacts absorbs the rest. With a fraction, each enrollment would have drawn a new group.
 A group of under 20,000 changes with each lap, because its data alone might not represent the fleet; that limit is a guess.
 
+**A bug:** a group was first every n-th rank. Ranks rotate through sites of equal size, so with 50 contacts per turn a group had 18 of 900 sites, or 1 of 50.
+Each block of n ranks now has its own pseudorandom offset.
+
 With cohorts of 125, 500, 2,000 and 8,333, the gain after 20 versions was 7.55, 7.94, 7.79 and 8.10 (`wifi`, one seed). That is within the noise,
 but 100 series cannot show what a larger cohort gains from more varied data.
 
@@ -41,10 +44,10 @@ but 100 series cannot show what a larger cohort gains from more varied data.
 
 | Rule | With rare turns |
 |---|---|
-| Quarantine | It counts turns, not downloads. Counting contacts would have made every turn a probe. Within a group's 32 contacts, it is as fast as before |
+| Quarantine | It counts turns, not downloads. Counting contacts would have made every turn a probe. Within a group's 32 contacts, it is as fast as before. Outside the group, probes come at doubling intervals: at a fixed one, a faulty tenth of 10,000,000 devices would send 40% of the updates (computed) |
 | Participation | A download keeps the reason for which the device could not train. With `NOT_SELECTED` first, a fleet without data would have counted as ready |
 | Quorum, early seal | They count the turns of a slot exactly |
-| Version lag in `status` | A download is confirmed only by the next contact, so the lag is up to one period too high |
+| Version lag in `status` | A download is confirmed only by the next contact, which made the lag one period too high. It now counts a sent download, unless that spans over two periods, as for a device that cannot activate any |
 
 ## Storms
 

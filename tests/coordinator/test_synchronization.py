@@ -1,15 +1,20 @@
 """A fleet that is larger than training needs: its other devices only download."""
 
-from collections import Counter
+from collections import Counter, defaultdict
+from itertools import pairwise
 
 import pytest
 
+from sparsefed.aggregation.screening import Assessment, UpdateScreen
 from sparsefed.budget.settings import Settings
-from sparsefed.coordinator.devices.records import Quarantine
+from sparsefed.budget.sites import SiteSettings
+from sparsefed.coordinator.devices.records import Quarantine, Screening
 from sparsefed.coordinator.devices.totals.scanner import FleetScanner
 from sparsefed.coordinator.gateway import decision, selection
+from sparsefed.coordinator.state import scheduler
 from sparsefed.protocol.messages import Action, Reason
 from sparsefed.units import SECONDS_PER_HOUR
+from tests.coordinator.test_concurrent_settings import store_site
 from tests.support.coordinator_harness import CoordinatorHarness
 
 DEVICE_COUNT = 60
@@ -102,11 +107,63 @@ async def test_device_without_data_is_no_participant_between_its_turns(fleet):
 
 async def test_quarantine_counts_turns_and_not_downloads(fleet):
     device = fleet.harness.devices[7]
-    quarantine = Quarantine(0.0, "norm", probe_time=0.0, remaining_turn_count=2)
+    time = (await fleet.harness.read_view()).time
+    quarantine = Quarantine(0.0, "norm", probe_time=time, remaining_turn_count=2)
     await fleet.harness.change_record(device, quarantine=quarantine)
     rounds = [await fleet.run_round([device]) for _ in range(3 * TURN_ROUND_COUNT)]
     [probe_index] = [index for index, replies in enumerate(rounds) if list_trainers(replies)]
     assert probe_index >= 2 * TURN_ROUND_COUNT
+
+
+@pytest.mark.parametrize("age_hours", [0, 40])
+async def test_quarantined_device_without_turns_probes_once_its_quarantine_has_doubled(
+    fleet, monkeypatch, age_hours
+):
+    monkeypatch.setattr(scheduler.Schedule, "is_turn", lambda *_: False)
+    harness, device = fleet.harness, fleet.harness.devices[7]
+    time = (await harness.read_view()).time
+    quarantine = Quarantine(time - age_hours * SECONDS_PER_HOUR, "norm", time, 7)
+    await harness.change_record(device, quarantine=quarantine, screening=Screening(score=3))
+    monkeypatch.setattr(UpdateScreen, "assess_update", lambda *_: Assessment(None, b""))
+
+    round_count = age_hours + 5 * CONTACT_ROUND_COUNT
+    rounds = [await fleet.run_round([device]) for _ in range(round_count)]
+
+    assert not any(map(list_trainers, rounds[:age_hours]))
+    assert (await harness.read_record(device)).progress.quarantine is None
+
+
+async def test_short_training_hours_neither_repeat_a_turn_nor_delay_a_download(fleet, monkeypatch):
+    monkeypatch.setattr(scheduler, "_MINIMUM_LASTING_GROUP_SIZE", 1)
+    await store_site(fleet.harness, SiteSettings(training_hours="20:00-24:00", time_zone="UTC"))
+    contact_rounds, turn_counts = defaultdict(list), Counter()
+    for index in range(24):
+        replies = await fleet.run_round()
+        turn_counts.update(list_trainers(replies))
+        for device in replies:
+            contact_rounds[device].append(index)
+    gaps = [end - start for rounds in contact_rounds.values() for start, end in pairwise(rounds)]
+    assert (set(turn_counts.values()), max(gaps)) == ({1}, CONTACT_ROUND_COUNT)
+    assert len(turn_counts) == DEVICE_COUNT * CONTACT_ROUND_COUNT / TURN_ROUND_COUNT
+
+
+async def test_version_lag_counts_a_download_unless_earlier_ones_had_no_effect(fleet):
+    async def compute_lags():
+        view = await fleet.harness.read_view()
+        scan = await FleetScanner(fleet.harness.context).scan(view)
+        lags = [view.head.version - device.progress[0].version for device in fleet.harness.devices]
+        return scan.summary.total.version_lag_sum, sum(lags)
+
+    reported_lag, expected_lag = await compute_lags()
+    assert reported_lag == expected_lag
+    device = fleet.harness.devices[7]
+    progress, lattice = list(device.progress), device.lattice.copy()
+    for _ in range(3 * CONTACT_ROUND_COUNT):
+        await fleet.run_round([item for item in fleet.harness.devices if item is not device])
+        await fleet.run_round([device], can_train=False)
+        device.progress[:], device.lattice[:] = progress, lattice
+    reported_lag, expected_lag = await compute_lags()
+    assert reported_lag == expected_lag
 
 
 async def test_replies_spread_boots_and_the_retries_of_downloads(fleet, monkeypatch):

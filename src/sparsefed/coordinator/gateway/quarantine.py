@@ -42,6 +42,25 @@ def count_turn(record: DeviceRecord) -> DeviceRecord:
     return record.replace_progress(quarantine=quarantine)
 
 
+def is_extra_probe_due(record: DeviceRecord, time: float) -> bool:
+    """Return whether a device that has no turn at `time` probes nevertheless.
+
+    In a large fleet, its next turn can be months away. The intervals double, because at a fixed one
+    the probes of all faulty devices could outnumber the updates of the group that has the turns.
+    """
+    quarantine = record.progress.quarantine
+    if quarantine is None or quarantine.probe_time is None:
+        return False
+    return time - quarantine.start_time >= 2 * (quarantine.probe_time - quarantine.start_time)
+
+
+def allow_probe(record: DeviceRecord) -> DeviceRecord:
+    """Return the quarantined `record` with a probe in its next turn."""
+    assert record.progress.quarantine is not None
+    quarantine = replace(record.progress.quarantine, remaining_turn_count=0)
+    return record.replace_progress(quarantine=quarantine)
+
+
 def screen_update(
     context: RequestContext,
     screen: "UpdateScreen",

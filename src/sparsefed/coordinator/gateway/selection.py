@@ -7,7 +7,12 @@ schedule. A turn expires after a few rounds, so returning devices cannot inflate
 from sparsefed.budget.planner import MAXIMUM_COHORT_SIZE
 from sparsefed.coordinator.devices.records import DeviceRecord
 from sparsefed.coordinator.gateway.decision import RequestContext
-from sparsefed.coordinator.gateway.quarantine import count_turn, is_excluded
+from sparsefed.coordinator.gateway.quarantine import (
+    allow_probe,
+    count_turn,
+    is_excluded,
+    is_extra_probe_due,
+)
 from sparsefed.coordinator.gateway.sites import (
     compute_gap_seconds,
     find_site_exclusion,
@@ -148,8 +153,13 @@ def advance_due_time(
     )
     tier, rank = record.enrollment.tier, record.enrollment.rank
     slot, is_turn = schedule.find_next_contact(tier, rank, first_slot)
-    if is_turn:
+    if not is_turn and is_extra_probe_due(record, schedule.get_slot_start(slot)):
+        record, is_turn = allow_probe(record), True
+    if is_turn and (schedule.plan.contacts_per_turn == 1 or context.view.budget_share < 1):
         slot = move_into_training_hours(context, record, first_slot, slot)
+    elif is_turn and (not had_turn or find_site_exclusion(context, record)):
+        # The training hours get one turn, which must not delay the regular download.
+        slot = min(slot, move_into_training_hours(context, record, first_slot, slot))
     return record.replace_progress(
         due_time=schedule.get_slot_start(slot), selected_version=None, is_download_only=not is_turn
     )

@@ -70,6 +70,7 @@ _ABSENT_BITS, _READY_BITS = (
 )
 # With fewer, the first devices that return from an outage would choose the fleet's row interval.
 _REMOVED_MISSED_CONTACT_COUNT = 16
+_REGULAR_PERIOD_COUNT = 2
 _TIER_COUNT = len(TIERS)
 _PREFETCH_COUNT = 128
 
@@ -138,6 +139,7 @@ def compile_kernel() -> Kernel:
         _get_marks,
         _find_bucket,
         _get_first_report_time,
+        _get_version_lag,
         is_other_interval,
         compute_payload_expansion,
         slack.compute_margin_bytes,
@@ -199,7 +201,7 @@ def _add_rows(
         fleet[RETIRED_SECRETS] += is_valid and row.secret_generation < rules.secret_generation
         has_contact = is_valid and row.flags & summary_row.HAS_CONTACT != 0
         used_bytes = classification.get_used_bytes(row, criteria)
-        lag, error_age = max(criteria.version - row.held_version, 0), 0
+        lag, error_age = _get_version_lag(row, criteria, rules, tier_index), 0
         has_surges = row.flags & summary_row.HAS_SURGE_REPORT != 0
         has_surges = has_contact and has_surges and criteria.day - row.surge_day < REPORT_DAY_COUNT
         if has_surges:
@@ -239,7 +241,7 @@ def _add_rows(
         extremes[MAXIMUM_SHARE] = max(extremes[MAXIMUM_SHARE], used_share)
         fleet[BUDGETS + _find_bucket(BUDGET_BOUNDS, used_share)] += 1
         fleet[LAGS + _find_bucket(LAG_BOUNDS, lag)] += 1
-        fleet[CURRENT_MODELS] += lag <= criteria.version - criteria.model_version
+        fleet[CURRENT_MODELS] += row.held_version >= criteria.model_version
         agent_versions[index] = row.agent_version
         for bit in range(FAULT_BIT_COUNT if row.faults else 0):
             fleet[FAULTS + bit] += row.faults >> bit & 1
@@ -291,6 +293,17 @@ def _find_bucket(bounds: tuple[float, ...], value: float) -> int:
     for bound in bounds:
         index += value > bound
     return index
+
+
+def _get_version_lag(row: SummaryRow, criteria: Criteria, rules: ScanRules, tier_index: int) -> int:
+    """Without an update, only the next contact confirms a download, so it counts as activated.
+
+    A longer download than regular contacts need suggests that the previous one had no effect.
+    """
+    period_slots = rules.period_seconds[tier_index] / criteria.round_seconds
+    is_regular = row.sent_version - row.held_version <= _REGULAR_PERIOD_COUNT * period_slots
+    is_trusted = is_regular and not row.flags & summary_row.IS_SELECTED
+    return max(criteria.version - (row.sent_version if is_trusted else row.held_version), 0)
 
 
 def _get_first_report_time(row: SummaryRow, rules: ScanRules, tier_index: int) -> float:
