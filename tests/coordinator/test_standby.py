@@ -7,10 +7,11 @@ from types import SimpleNamespace
 
 import pytest
 
-from sparsefed.coordinator.leader import published_sums, standby
+from sparsefed.coordinator.leader import published_sums, retention, standby
 from sparsefed.coordinator.leader.master import load_master
 from sparsefed.coordinator.leader.partial_sum_service import PartialSumService
 from sparsefed.coordinator.leader.rounds import advance_round
+from sparsefed.coordinator.state.view import ModelChangedError
 from tests.support.coordinator_harness import ROUND_SECONDS
 
 
@@ -104,3 +105,26 @@ async def test_standby_merges_only_without_the_sum_of_the_leader(
 
     assert ("segment" in kinds) == is_merged
     assert model.encode_checkpoint() == (await load_master(context, 2)).encode_checkpoint()
+
+
+async def test_replay_continues_from_a_checkpoint_that_deletes_its_segments(harness, monkeypatch):
+    context = harness.context
+    await harness.run_round()
+    model = await load_master(context, 1)
+    await harness.run_round()
+    expected = (await load_master(context, 2)).encode_checkpoint()
+
+    async def read_after_checkpoint(version, read_segments=context.model.read_segments):
+        assert await retention.save_checkpoint(context, 2, expected)
+        return await read_segments(version)
+
+    monkeypatch.setattr(context.model, "read_segments", read_after_checkpoint)
+    assert (await load_master(context, 2, model)).encode_checkpoint() == expected
+
+
+async def test_replay_does_not_restore_the_checkpoint_of_another_model(harness):
+    await harness.run_round()
+    data = (await load_master(harness.context, 1)).encode_checkpoint()
+    await retention.save_checkpoint(harness.context, 1, data)
+    with pytest.raises(ModelChangedError):
+        await load_master(dataclasses.replace(harness.context, model_version=1), 1)

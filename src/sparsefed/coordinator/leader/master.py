@@ -20,7 +20,8 @@ from sparsefed.coordinator.leader.published_sums import fetch_published_sum
 from sparsefed.coordinator.models.records import Head, VersionRecord
 from sparsefed.coordinator.models.versions import read_payloads
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.transactions import run_queries
+from sparsefed.coordinator.state.transactions import run_queries, run_query
+from sparsefed.coordinator.state.view import check_model_version
 from sparsefed.model.manifest import Manifest
 from sparsefed.model.weights import compute_shell_checksum
 
@@ -120,6 +121,7 @@ async def load_master(
     """
     results = await run_queries(context.metadata, [context.model.head, context.model.checkpoint])
     head = results.get_result(context.model.head) or Head()
+    check_model_version(context, head)
     checkpoint = results.get_result(context.model.checkpoint)
     if model is None or model.version > version:
         model = await asyncio.to_thread(
@@ -140,6 +142,10 @@ async def load_master(
         segments = await context.model.read_segments(model.version)
         merge = await distributed_merge.compute_sum(segments)
         if await asyncio.to_thread(merge.compute_digests) != record.sum_digests:
+            if checkpoint != await run_query(context.metadata, context.model.checkpoint):
+                # The new checkpoint has deleted segments, and `model` is still consistent.
+                del merge, distributed_merge
+                return await load_master(context, version, model)
             raise ReplayError(f"the segments of version {record.version} differ from its digests")
         await _replay_version(context, model, record, merge)
     return model

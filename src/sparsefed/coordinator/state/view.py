@@ -114,8 +114,7 @@ async def read_view_with(
     observations, plan = results.get_result(model.observations), results.get_result(model.plan)
     if not (head and clock and settings and counts and observations and plan):
         raise MetadataUnavailableError("the cluster is not initialized yet")
-    if head.model_version != context.model_version:
-        raise ModelChangedError("the node is loading the cluster's new model")
+    check_model_version(context, head)
     digest = settings.sites_digest
     if (sites := _sites_by_digest.get(digest) if digest else {}) is None:
         if fleet.sites.key not in results.entries:
@@ -132,6 +131,11 @@ async def read_view_with(
         sites=sites,
     )
     return view, results
+
+
+def check_model_version(context: CoordinatorContext, head: Head) -> None:
+    if head.model_version != context.model_version:
+        raise ModelChangedError("the node is loading the cluster's new model")
 
 
 async def read_view_and_devices(
