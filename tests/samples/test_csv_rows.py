@@ -268,14 +268,27 @@ def test_renamed_series_continues_but_a_second_one_is_ignored(tmp_path, column):
     device.path.write_text(f"timestamp,{column},load\n")
     for _ in range(20):
         add_line(device, "old,20")
+    assert add_line(device, "new,20") == []  # It could be of a second series.
     for _ in range(5):
         assert add_line(device, "new,20") == [device.time]
     assert not device.host.get_faults() & DeviceFault.INVALID_FILE
     for _ in range(20):
         assert add_line(device, "new,21", INTERVAL - 10) == [device.time]
         add_line(device, "guest,90", 10)
-    assert max(device.get_loads()[-17:]) == 21
+    assert np.nanmax(device.get_loads()) == 21
     assert device.host.get_faults() & DeviceFault.INVALID_FILE
+
+
+@pytest.mark.parametrize("line_count", [1, 4])
+def test_second_host_is_no_rename_while_the_first_one_continues(tmp_path, line_count):
+    device = AccessPoint(tmp_path, row_count=0)
+    device.path.write_text("timestamp,hostname,load\n")
+    for row in range(30):
+        add_line(device, "ap1,20")
+        for index in range(line_count * (row >= 20)):
+            append_text(device, f"{device.time + 10 * (index + 1)},ap2,90\n")
+            device.poll()
+    assert list(device.get_loads()) == [20] * 30
 
 
 @pytest.mark.parametrize("extra_line_count", [1, 30])

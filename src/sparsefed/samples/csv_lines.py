@@ -5,6 +5,7 @@ import io
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from datetime import date
+from functools import partial
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
@@ -23,6 +24,7 @@ from sparsefed.units import SECONDS_PER_HOUR
 
 _MAXIMUM_LINE_COUNT = 50_000
 _SERIES_LINE_COUNT = 24
+_RENAME_STEP_COUNT = 1.5
 _SETTLED_OPTION_NAMES = ("date_order", "decimal_separator", "timestamp_format")
 
 
@@ -137,11 +139,13 @@ class CsvLines:
         window, self._series_fault = np.concatenate([followed, recent]), {}
         for column in np.flatnonzero((window["labels"] != followed["labels"]).any(axis=0)):
             labels = window["labels"] * (np.arange(window["labels"].shape[1]) == column)
+            list_conditions = partial(self._labels.list_series_conditions, window["time"], labels)
+            is_followed = rows["labels"][:, column] == self._confirmed_labels[column]
             # A whole file with a rename is refused, but here that would drop every later line.
-            for condition in self._labels.list_series_conditions(
-                window["time"], labels, allows_renames=True
-            ):
-                rows = rows[rows["labels"][:, column] == self._confirmed_labels[column]]
+            conditions = list_conditions(allows_renames=True)
+            if conditions or (list_conditions() and not self._has_label_ended(window, column)):
+                rows = rows[is_followed]
+            for condition in conditions:
                 self._series_fault[FileFault.AMBIGUOUS] = (
                     "the lines of a second series are ignored; select one with row_filter, such "
                     f"as {condition[:200]!r}, or list that column in state_columns"
@@ -149,6 +153,15 @@ class CsvLines:
         self._recent_rows = np.concatenate([rows[-1:] if len(rows) else followed, recent])
         self._confirm_labels(np.concatenate([followed, rows[-_SERIES_LINE_COUNT:]]))
         return rows
+
+    def _has_label_ended(self, window: Rows, column: np.intp) -> bool:
+        """Return whether the followed label has missed a line. Only then is another a rename."""
+        is_followed = window["labels"][:, column] == self._confirmed_labels[column]
+        times = np.sort(window["time"][is_followed])
+        if not (gaps := np.diff(times)).any():
+            return True
+        step = time_grid.compute_median(gaps[gaps > 0])
+        return bool(abs(window["time"][-1] - times[-1]) > _RENAME_STEP_COUNT * step)
 
     def _confirm_labels(self, rows: Rows) -> None:
         for previous_labels, labels in pairwise(rows["labels"]):
