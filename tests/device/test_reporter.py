@@ -40,6 +40,15 @@ def test_regression_ratio_counts_without_an_error_ratio(start_fleet):
     assert reports == {(None, None), (200, 200)}
 
 
+def test_own_trainer_gets_new_weights_for_each_ratio_and_keeps_its_method_names(start_fleet):
+    _, [device] = start_fleet()
+    device.trainer.prepare_training = lambda: pytest.fail("the agent called a trainer's helper")
+    device.trainer.measure_error_ratio = lambda weights, _: weights.fill(7)
+    device.trainer.measure_regression_ratio = lambda weights, _: 2.0 if weights[0] == 7 else 1.0
+    run_devices([device], START_TIME + 3 * SECONDS_PER_HOUR)
+    assert set(list_reports(device)) == {100}
+
+
 def test_report_is_repeated_after_a_failed_check_in(start_fleet):
     _, [device] = start_fleet()
     run_devices([device], START_TIME + 3 * SECONDS_PER_HOUR)

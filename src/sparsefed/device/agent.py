@@ -13,7 +13,7 @@ from sparsefed.device.observer import Observer
 from sparsefed.device.state.state_files import load_record, overwrite_record
 from sparsefed.device.state.storage import StateStorage
 from sparsefed.device.state.updates import UpdateStore
-from sparsefed.device.trainer import Trainer, prepare_training, set_input_noise
+from sparsefed.device.trainer import Trainer, prepare_train_call, set_input_noise
 from sparsefed.model.manifest import Manifest
 from sparsefed.model.weights import FlatWeights
 from sparsefed.protocol.credentials import Credential
@@ -150,7 +150,7 @@ class Agent:
         shell_count, step_count = assignment.shell_count, assignment.step_count
         seed = self.credential.device_number << 32 | self.updates.sequence
         set_input_noise(trainer, assignment.input_noise_percent / 100)
-        prepare_training(trainer, step_count, seed)
+        prepare_train_call(trainer, step_count, seed)
         workspace = self.updates.allocate_workspace(assignment)
         weights = workspace[: self.manifest.shell_bounds[shell_count]]
         with self.model.track_change(weights, shell_count):

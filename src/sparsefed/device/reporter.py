@@ -1,11 +1,12 @@
 """What a check-in reports about the device's host and the quality of its model."""
 
 import dataclasses
+import functools
 import math
 
 from sparsefed.device.host import Host
 from sparsefed.device.local_model import LocalModel
-from sparsefed.device.trainer import Trainer, prepare_error_ratio
+from sparsefed.device.trainer import Trainer
 from sparsefed.protocol.faults import DeviceFault
 from sparsefed.protocol.messages import Action, CheckIn, Reply, round_error_percent
 from sparsefed.protocol.surges import SurgeCounts, decode_threshold
@@ -74,11 +75,14 @@ class Reporter:
             return self._unsent_percents
         self._next_error_uptime = now + _ERROR_RATIO_SECONDS
         self._measured_version_count = self._held_version_count
-        prepare_error_ratio(self._trainer)
-        model = self._model.get_weights(), self._model.shell_count
-        percent = _convert_to_percent(self._trainer.measure_error_ratio(*model))
-        measure_ratio = getattr(self._trainer, "measure_regression_ratio", None)
-        regression_percent = _convert_to_percent(measure_ratio(*model)) if measure_ratio else None
+        get_weights, shell_count = self._model.get_weights, self._model.shell_count
+        if prepare_ratio := getattr(self._trainer, "prepare_error_ratio", None):
+            prepare_ratio()
+            get_weights = functools.cache(get_weights)  # Any other trainer may change its array.
+        percent = _convert_to_percent(self._trainer.measure_error_ratio(get_weights(), shell_count))
+        regression_percent = None
+        if measure_ratio := getattr(self._trainer, "measure_regression_ratio", None):
+            regression_percent = _convert_to_percent(measure_ratio(get_weights(), shell_count))
         # A gateway stores no report without the first ratio, and the regression is a baseline too.
         percent = regression_percent if percent is None else percent
         self._unsent_percents = percent, regression_percent

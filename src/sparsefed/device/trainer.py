@@ -15,8 +15,9 @@ class Trainer(Protocol):
     devices report a ratio above 1. And it may have `set_input_noise`, which gets the plan's
     `input_noise` before each `train`.
 
-    Work that needs much memory and no weights can go into `prepare_training(step_count, seed)` and
-    `prepare_error_ratio()`. If they exist, they are called before the weights are allocated.
+    Work that needs much memory and no weights can go into `prepare_train_call(step_count, seed)`
+    and `prepare_error_ratio()`. If they exist, they are called before the weights are allocated.
+    With the second, both ratios get the same array, which they must not change.
     """
 
     def train(
@@ -35,10 +36,7 @@ class Trainer(Protocol):
         """
 
     def measure_error_ratio(self, weights: NDArray[np.float32], shell_count: int) -> float | None:
-        """Return the recent error of `weights` divided by that of a baseline, if it is known.
-
-        Do not change `weights`: `measure_regression_ratio` gets the same array.
-        """
+        """Return the recent error of `weights` divided by that of a baseline, if it is known."""
 
 
 def set_input_noise(trainer: Trainer, input_noise: float) -> None:
@@ -46,11 +44,6 @@ def set_input_noise(trainer: Trainer, input_noise: float) -> None:
         set_noise(input_noise)
 
 
-def prepare_training(trainer: Trainer, step_count: int, seed: int) -> None:
-    if prepare := getattr(trainer, "prepare_training", None):
+def prepare_train_call(trainer: Trainer, step_count: int, seed: int) -> None:
+    if prepare := getattr(trainer, "prepare_train_call", None):
         prepare(step_count, seed)
-
-
-def prepare_error_ratio(trainer: Trainer) -> None:
-    if prepare := getattr(trainer, "prepare_error_ratio", None):
-        prepare()

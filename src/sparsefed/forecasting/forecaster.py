@@ -68,7 +68,7 @@ class Forecaster:
     def set_input_noise(self, input_noise: float) -> None:
         self._input_noise = input_noise
 
-    def prepare_training(self, step_count: int, seed: int) -> None:
+    def prepare_train_call(self, step_count: int, seed: int) -> None:
         """Draw the samples of the next `train`. The smallest tier has no room for a fit then."""
         self._batches = None
         if (data := self.history.create_training_set()) is None:
@@ -100,7 +100,7 @@ class Forecaster:
     ) -> bool:
         """Train the flat slice `weights` in place. Return False if there is no usable data."""
         if self._batches is None:
-            self.prepare_training(step_count, seed)
+            self.prepare_train_call(step_count, seed)
         if self._batches is None:
             return False
         steps, surge_batches, correction = self._batches
