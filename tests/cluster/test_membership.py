@@ -32,6 +32,9 @@ fleet = { device_count = 60, site_count = 4 }
 model = { parameter_count = 30000 }
 rounds = { cohort_size = 6, quorum = 2 }
 cluster = { node_count = 3 }
+# No forecast is checked. The clock stands still during an evaluation, so no version would come.
+telemetry = { test_share = 0.02 }
+evaluation = { row_count = 16, interval_hours = 240 }
 """
 
 
