@@ -1,0 +1,63 @@
+# Format 4: the remaining gaps and their limits
+
+[The quantile branch](quantile-branch.md) missed most of its aims by a little. This entry has what was tried next, with that entry's
+method: settings were chosen on inner splits. `builtin` has 48 scored devices here, and `wifi` three seeds unless stated.
+
+## The limits
+
+Central training on the same inputs shows what a fleet can reach. The first row is all weights of the branch, tuned with Adam for
+the best of four step counts, alone or in an equal mix with the guard's forecast.
+
+| Inner split | `wifi` | `cesnet` | `abilene` | Minutes, `builtin` |
+|---|---|---|---|---|
+| The branch, trained centrally | 6.2 | 0.74 | 2.53 | 20.6 |
+| LightGBM on 400 devices, with the capacity as an input | | | | 23.4 |
+| The fleet, before this entry | 6.4 | 0.41 | 2.42 | 18.9 at 0.1 days |
+
+So training is near its limit on `wifi` and `abilene`, and no model here reached the aim of 25% on `builtin`. Only better inputs or a
+better prior can help, and [those tried](pretraining.md) helped little.
+
+## What helped
+
+**A burst after a quiet day was forecast to last.** The rule for closures compared the day's mean load with the predicted changes,
+and one burst hardly raises that mean. It now also counts the present load: 0.14 points on `cesnet` and 0.04 on `wifi`.
+Persistence at a new low level costs 0.09 on `abilene`, in 26 rows of outages, and stays because of holidays.
+
+**The trained part is scaled by a device's evidence.** A device that is 5% worse than without a version has one or two bursts that
+decide its error. The model's prior share and the correction of the mean now start at 0 and grow with the effective number of rows.
+Evidence beyond one standard error moves the share either way. *Worse* counts half periods, which have fewer bursts.
+
+| After a day | Gain, `wifi` | Worse, % | Gain, `builtin` at 0.1 days |
+|---|---|---|---|
+| A prior share of 0.5 to 0.85 | 6.36 | 4.0 | 13.67 |
+| 0 to 0.9, and the scaled correction | 6.28 | 1.2 | 13.83 |
+| That, and evidence for the model | 6.35 | 2.5 | |
+| **That, and the same margin for evidence against it** | 6.43 | 3.0 | 14.05 |
+
+**A load that repeats the capacity.** `wifi` has plateaus, and a quantile of the history often lies on one. The probability is now
+scaled by how many of the last 12 rows exceeded the capacity instead of equaling it. The worst bin went from -13 to 4 points, and the
+minutes from 18.3 to 19.7. The first version **failed** (10 points, 17.9): it counted 288 rows, also once the load was far above.
+
+## What did not
+
+| Change | Result |
+|---|---|
+| Training the correction on the mix's residual | `wifi` 5.75 instead of 6.2, and nothing elsewhere. Independent errors average out; joint ones do not |
+| A moving average of 60 versions | `wifi` 6.18 instead of 6.20, `abilene` +0.03, `cesnet` +0.02 |
+| A guard that judges candidates after the mix with the branch | `wifi` +0.02 |
+| No input noise; with larger steps, or 512 samples and a larger norm | Within 0.03 on `abilene` and `cesnet` |
+| A quantile loss that favors thresholds near the busy load | Minutes: `builtin` +1.1 (one seed), `wifi` -0.7 (two) |
+| Trees on the probability, the network's lead and the capacity, fitted on other devices | Minutes: `builtin` +0.4, `wifi` -0.6 |
+
+Low-rank terms and a device's own check of its probabilities were not built: the limits above and the last row bound their gain.
+
+## Results on the test periods
+
+Through `sparsefed simulate`, one day on 10 MB. [Performance](../docs/performance.md#learning) has the other figures.
+`tools.learning.intervals` gives the 95% intervals over devices.
+
+RESULTS
+
+The worst bins are not chance: their intervals exclude 0. The inner split of `wifi` did not show that error, and its cause is open.
+`sessions2` is the only generator that ran through `simulate`; the run on `builtin` did not finish. The new shares were not
+measured with older formats.
