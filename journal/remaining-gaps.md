@@ -56,7 +56,22 @@ Low-rank terms and a device's own check of its probabilities were not built: the
 Through `sparsefed simulate`, one day on 10 MB. [Performance](../docs/performance.md#learning) has the other figures.
 `tools.learning.intervals` gives the 95% intervals over devices.
 
-RESULTS
+| Seeds from 51; the aim in parentheses | `wifi` | `abilene` | `cesnet` |
+|---|---|---|---|
+| Gain before this entry | 6.7, 7.0, 7.0 | 2.6 | 0.2 |
+| Gain | 7.08, 7.55, 7.40 (7.3) | 2.72, 2.65 (3.0) | 0.28, 0.26 (0.5) |
+| Of which training adds | 0.84, 1.30, 1.15, each about ±0.7 (1) | 0.35, 0.28, each ±0.16 | 0.02, 0.00 |
+| Devices over 5% worse than without a version (3) | 5, 2, 3; before, 4 to 8 | 0 | 0 |
+| Minutes before this entry | 17, 17, 21 | 21 | 10 |
+| Minutes | 15.3, 16.2, 16.2 (15) | 19.4, 19.6 (20) | 10.3 (7) |
+
+**The minutes got worse** on `wifi` and `abilene`, while the gain rose. On `wifi`, the new pretrained weights lose 1 to 2 points on the
+inner split too; they were chosen for their gain. The repeats of the capacity were given twice the weight after these runs, which
+changes the inner minutes by 0.2.
+
+On 500 devices of `sessions2` with seed 51, against release 0.3.1 with frozen fits, the gain is 2.9 against 2.5 after 0.01 days, 4.2
+against 4.0 after 0.04, and 4.5 for both after 0.07. Both have an onset recall of 19.9%. With 20% sign-flipping devices, without
+sockets or quarantine, the inner gain is 4.26 instead of 4.45.
 
 The worst bins are not chance: their intervals exclude 0. The inner split of `wifi` did not show that error, and its cause is open.
 `sessions2` is the only generator that ran through `simulate`; the run on `builtin` did not finish. The new shares were not
