@@ -124,3 +124,11 @@ def test_recurring_overload_is_found_between_others_and_forgotten_once_it_stops(
 def test_random_overloads_are_not_due(mean_gap):
     starts = np.random.default_rng(mean_gap).exponential(mean_gap, 300).cumsum()
     assert len(list_warned_rows(starts)) < 5
+
+
+@pytest.mark.parametrize("period", [4, 12, 50])
+def test_overload_that_has_stopped_recurring_is_not_due_for_days(period):
+    loads = np.zeros(8_064 + 20 * period, np.float32)
+    loads[8_064:0:-period] = 100
+    rows = range(8_064 + 9 * period, len(loads))
+    assert not any(is_overload_due(loads[:row], 80) for row in rows)

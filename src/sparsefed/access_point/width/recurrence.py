@@ -14,6 +14,7 @@ LEAD_ROW_COUNT = 2
 """An overload can start in the row before its first high mean, and that row can be one early."""
 
 _CANDIDATE_COUNT = 8  # Of the newest onsets, each of which can be the last run of a job.
+_MAXIMUM_MISSED_ONSET_COUNT = 8  # By how many the present gap may have fewer than the last one.
 _TOLERANCE_ROW_COUNT = 1
 _FALSE_WARNINGS_PER_ONSET = 0.01
 
@@ -28,6 +29,9 @@ def is_overload_due(loads: Floats, threshold: float) -> bool:
         start = onsets[last_index] - age - LEAD_ROW_COUNT - _TOLERANCE_ROW_COUNT
         stop = onsets[last_index] - age + 2 * _TOLERANCE_ROW_COUNT + 1
         for index in range(bisect_left(onsets, start), bisect_left(onsets, stop, hi=last_index)):
+            # Every multiple of a period is one too, so a job that has stopped would stay due.
+            if last_index - index > len(onsets) - 1 - last_index + _MAXIMUM_MISSED_ONSET_COUNT:
+                continue
             period = _confirm_period(onsets, index, last_index)
             if period and -_TOLERANCE_ROW_COUNT <= round(period) - age <= LEAD_ROW_COUNT:
                 return True
