@@ -4,6 +4,7 @@
 """
 
 import asyncio
+from itertools import permutations
 from unittest.mock import Mock
 
 import pytest
@@ -14,6 +15,12 @@ from sparsefed.cluster.health.monitor import HealthMonitor
 from sparsefed.cluster.node.runtime import Node, NodeState
 from sparsefed.storage.etcd_client import PROBE_REQUEST, EtcdClient
 from sparsefed.storage.metadata import MetadataUnavailableError
+from tests.support.scripted_fleet import run_fleet
+
+LINK_BITS_PER_SECOND = 5_000_000
+DEVICE_COUNT = 300
+QUEUED_BYTES_PER_DEVICE = 20_000
+QUEUE_SECONDS = DEVICE_COUNT * QUEUED_BYTES_PER_DEVICE * 8 / LINK_BITS_PER_SECOND
 
 
 def create_window(round_trip_seconds, bytes_per_second):
@@ -61,3 +68,21 @@ async def test_read_outlasts_its_timeout_only_on_saturated_links(monkeypatch, is
     else:
         with pytest.raises(MetadataUnavailableError, match="no etcd quorum"):
             await client.read("Range", PROBE_REQUEST, 0.05)
+
+
+@pytest.mark.integration
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="etcd's messages have no priority, so a full queue looks like a lost quorum",
+)
+def test_upload_is_acknowledged_while_all_links_have_full_queues(tmp_path):
+    """Shaping a link needs root, so a delay stands in for its queue."""
+    with run_fleet(tmp_path, 3, 3, node_count=3, partitionable=True) as fleet:
+        device, cluster = fleet.devices[0], fleet.cluster
+        device.train()
+
+        cluster.set_delays(dict.fromkeys(permutations(cluster.nodes, 2), QUEUE_SECONDS))
+
+        if not device.try_upload():
+            pytest.fail("the upload got no verdict")
