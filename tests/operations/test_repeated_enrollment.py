@@ -83,3 +83,17 @@ async def test_site_change_ends_although_gateways_keep_writing_records(tmp_path,
 
     assert [secrets[row.device_id].device_number for row in rows] == list(range(16))
     assert sites == {"Lima"}
+
+
+def test_reading_credentials_changes_nothing_and_needs_unchanged_rows(cluster):
+    client, rows = cluster.client, [InventoryRow("a", "Oslo", 128), InventoryRow("b", "Oslo", 256)]
+    assert client.read_credentials(rows) is None
+    credentials = client.enroll_devices(rows)
+
+    assert client.read_credentials(rows) == credentials
+    assert client.read_credentials([*rows, InventoryRow("c", "Oslo", 128)]) is None
+    assert client.read_credentials([rows[0]._replace(site="Bergen")]) is None
+    assert client.read_credentials(rows) == credentials
+    client.revoke_devices(["b"])
+    assert client.read_credentials(rows) is None
+    assert client.get_status().device_count == 2

@@ -199,6 +199,19 @@ class OperatorClient:
             report_moves(response.moved_ids)
         return [credentials[row.device_id] for row in inventory if row.device_id in credentials]
 
+    def read_credentials(self, rows: list[InventoryRow]) -> list[Credential] | None:
+        """Return None unless all `rows` are enrolled as they are, and not revoked.
+
+        Enrollments are ordered in the change log, where hundreds at once conflict. This one is not.
+        """
+        credentials = {}
+        for batch in _split_batches(rows, LARGE_BATCH_SIZE):
+            request = EnrollmentRequest(batch, is_dry_run=True, reads_secrets=True)
+            if len((response := self.send_enrollment(request)).secrets) < len(batch):
+                return None
+            credentials.update(_create_credentials(request, response))
+        return [credentials[row.device_id] for row in rows]
+
     def needs_enrollment_check(self, requests: Sequence[EnrollmentRequest]) -> bool:
         """Return whether one of `requests` could be refused after another has taken effect."""
         return len(requests) > 1 and self.get_status().device_count > 0

@@ -84,6 +84,8 @@ class EnrollmentRequest(msgspec.Struct, frozen=True):
     """The devices whose key of this request may be that of a unit that a restore has revoked."""
     rename_sites: bool = False
     """Whether a row with another site only renames it. Otherwise the unit deletes its telemetry."""
+    reads_secrets: bool = False
+    """Whether a dry run returns the secrets, provided that the request would change no record."""
 
     def __post_init__(self) -> None:
         digests = self.factory_key_digests
@@ -299,7 +301,8 @@ class Registrar:
             if count % BATCH_SIZE == 0:
                 await asyncio.sleep(0)  # The leader shares this event loop.
         if request.is_dry_run:
-            return _EnrollmentResult({}, batch.report)
+            has_secrets = request.reads_secrets and not batch.list_writes()
+            return _EnrollmentResult(batch.secrets if has_secrets else {}, batch.report)
         transaction = batch.create_transaction(context)
         devices, store = batch.list_writes(), context.replace_metadata(metadata).devices
         if (devices or transaction.puts) and not await store.write_records(devices, transaction):

@@ -38,7 +38,7 @@ def run_attached_shard(
         raise InputError("cluster.faults needs a local cluster; remove it to attach a shard")
     setup = create_setup(scenario)
     _check_cluster(setup, config)
-    # A node serves enrollments one at a time, and all shards ask for their credentials at once.
+    # All shards ask for their credentials at once.
     first_index = shard_index % len(config.nodes)
     config = replace(config, nodes=config.nodes[first_index:] + config.nodes[:first_index])
     layout = ShardLayout(

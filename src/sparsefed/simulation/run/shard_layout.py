@@ -51,7 +51,8 @@ class ShardLayout:
         selected = {index for shard in shards.values() for index in shard}
         rows = [row for index, row in self._rows.items() if index in selected]
         with create_operator_client(config, self._timeout_seconds) as client:
-            credentials = {issued.device_id: issued for issued in client.enroll_devices(rows)}
+            issued = client.read_credentials(rows) or client.enroll_devices(rows)
+        credentials = {credential.device_id: credential for credential in issued}
         if len(credentials) != len(rows):
             raise InputError(
                 f"{len(rows) - len(credentials)} of the scenario's devices are revoked"
