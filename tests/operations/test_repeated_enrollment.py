@@ -3,9 +3,10 @@
 import itertools
 
 import pytest
+from msgspec.structs import replace
 
 from sparsefed.device.service import open_agent
-from sparsefed.operations.enrollment import EnrollmentRequest, InventoryRow, Registrar
+from sparsefed.operations.enrollment import BATCH_SIZE, EnrollmentRequest, InventoryRow, Registrar
 from tests.support.coordinator_harness import CoordinatorHarness
 from tests.support.operated_cluster import run_operated_cluster
 
@@ -97,3 +98,17 @@ def test_reading_credentials_changes_nothing_and_needs_unchanged_rows(cluster):
     client.revoke_devices(["b"])
     assert client.read_credentials(rows) is None
     assert client.get_status().device_count == 2
+
+
+def test_enrollment_keeps_to_the_batch_size_of_the_node(cluster, monkeypatch):
+    send_enrollment, row_counts = cluster.client.send_enrollment, []
+
+    def send_to_smaller_node(request):
+        row_counts.append(len(request.devices))
+        return replace(send_enrollment(request), maximum_batch_size=BATCH_SIZE)
+
+    monkeypatch.setattr(cluster.client, "send_enrollment", send_to_smaller_node)
+    rows = [(f"ap{index}", "Oslo", 128) for index in range(BATCH_SIZE + 1)]
+
+    assert len(cluster.client.enroll_devices(rows)) == len(rows)
+    assert max(row_counts) == BATCH_SIZE

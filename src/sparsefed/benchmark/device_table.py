@@ -47,7 +47,7 @@ class DeviceTable:
 
     def enroll_devices(self, client: OperatorClient, site_indices: Numbers) -> None:
         """Enroll the next devices, one for each of `site_indices`."""
-        batch_size = client.send_enrollment(EnrollmentRequest([])).maximum_batch_size
+        batch_size = client.read_enrollment_limit()
         for start in range(0, len(site_indices), batch_size):
             sites = site_indices[start : start + batch_size].tolist()
             numbers = range(self.enrolled_count, self.enrolled_count + len(sites))

@@ -181,7 +181,8 @@ class OperatorClient:
         """
         inventory = deduplicate_inventory(map(InventoryRow._make, rows))
         credentials = {}
-        batches = _split_batches(interleave_sites(inventory), LARGE_BATCH_SIZE)
+        size = self.read_enrollment_limit() if len(inventory) > BATCH_SIZE else LARGE_BATCH_SIZE
+        batches = _split_batches(interleave_sites(inventory), size)
         requests = [
             EnrollmentRequest(
                 batch,
@@ -211,6 +212,10 @@ class OperatorClient:
                 return None
             credentials.update(_create_credentials(request, response))
         return [credentials[row.device_id] for row in rows]
+
+    def read_enrollment_limit(self) -> int:
+        """Return the most rows of one request. Benchmarks also run on nodes of 0.3.1."""
+        return self.send_enrollment(EnrollmentRequest([], is_dry_run=True)).maximum_batch_size
 
     def needs_enrollment_check(self, requests: Sequence[EnrollmentRequest]) -> bool:
         """Return whether one of `requests` could be refused after another has taken effect."""
