@@ -69,6 +69,9 @@ Through `sparsefed simulate`, one day on 10 MB. [Performance](../docs/performanc
 inner split too; they were chosen for their gain. The repeats of the capacity were given twice the weight after these runs, which
 changes the inner minutes by 0.2.
 
+Without sockets (`split=0.75`), `wifi` gains 7.1, 6.9 and 7.3 after 0.05 days, and 7.4, 7.4 and 7.1 after 7 days. 4 to 6 devices are then
+over 5% worse than without a version.
+
 On 500 devices of `sessions2` with seed 51, against release 0.3.1 with frozen fits, the gain is 2.9 against 2.5 after 0.01 days, 4.2
 against 4.0 after 0.04, and 4.5 for both after 0.07. Both have an onset recall of 19.9%. With 20% sign-flipping devices, without
 sockets or quarantine, the inner gain is 4.26 instead of 4.45.
