@@ -30,6 +30,7 @@ from sparsefed.cluster.node.runtime import FatalNodeError, Node
 from sparsefed.cluster.services.coordinator_services import run_controller, run_gateway
 from sparsefed.cluster.services.member_service import run_member_service
 from sparsefed.cluster.services.storage_service import run_storage_service
+from sparsefed.coordinator.downloads.differences import compile_differences
 from sparsefed.coordinator.gateway.steering import create_steering
 from sparsefed.errors import InputError
 from sparsefed.network.listening import bind_socket
@@ -83,10 +84,12 @@ def supervise_node(node: Node) -> None:
     logger.info("node_started", device_address=node.config.device_address)
     try:
         gc.freeze()  # Otherwise each child's first collection would copy the pages of all modules.
-        # Only the gateways need the kernel, so the other services recover during its compilation.
+        # Only the gateways need the kernels, so the other services recover during the compilation.
         for service in itertools.chain(*stages[:-1]):
             _ensure_running(service, node)
-        compile_validation(node.cluster_config.load_manifest().parameter_count)
+        parameter_count = node.cluster_config.load_manifest().parameter_count
+        compile_validation(parameter_count)
+        compile_differences(parameter_count)
         gc.freeze()
         while life_cycle.phase in RUNNING_PHASES:
             if life_cycle.phase is Phase.RELOADING:

@@ -1,7 +1,7 @@
 """Computes and caches the difference between two published versions of a shell."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -31,8 +31,14 @@ _MAXIMUM_ENTRY_COUNT = 1152
 _MINIMUM_SHARED_SHELL_SIZE = 1 << 18
 # Sorting one move costs about as much as scanning this many elements of a dense shell.
 _ELEMENTS_PER_SORTED_MOVE = 24
+# The differences of a smaller model do not repay the seconds that compiling adds to a node's start.
+_MINIMUM_KERNEL_PARAMETER_COUNT = 1 << 22
+# More would fill the thread pool, in which commits write their blobs.
+_CONCURRENT_COMPOSITION_COUNT = 2
 
 Lattice = NDArray[np.signedinteger[Any]]
+
+_encode_sum: Callable[[bytes, bytes, int, int], bytes] | None = None
 
 
 class DifferenceKey(NamedTuple):
@@ -53,6 +59,16 @@ class _ShellMoves(NamedTuple):
     values: Lattice
 
 
+def compile_differences(parameter_count: int) -> None:
+    """Make a large model's differences use the kernel, in this process and those that it forks."""
+    global _encode_sum
+    if parameter_count >= _MINIMUM_KERNEL_PARAMETER_COUNT:
+        from sparsefed.coordinator.downloads.difference_kernel import encode_sum
+
+        encode_sum(b"", b"", 0, 8)
+        _encode_sum = encode_sum
+
+
 class DifferenceStore:
     """An instance serves one epoch, whose versions are immutable: nothing is ever invalidated."""
 
@@ -61,6 +77,7 @@ class DifferenceStore:
         self._zero_version = _get_zero_version(context.model_version)
         self._shell_sizes = np.diff(context.manifest.shell_bounds).tolist()
         self._files = FileCache(context.cache_directory / "differences")
+        self._composition_semaphore = asyncio.Semaphore(_CONCURRENT_COMPOSITION_COUNT)
         self._records: LRUCache[int, VersionRecord] = LRUCache(_MAXIMUM_ENTRY_COUNT)
         self._moves = TaskCache(self._load_moves, _MOVES_CACHE_BYTES, _measure_moves)
         self._differences = TaskCache(
@@ -114,13 +131,21 @@ class DifferenceStore:
         chain = b"".join(item.payload for item in moves)
         if len(moves) == 1:
             return chain
-        composed = await asyncio.to_thread(self._compose_moves, shell, moves)
+        async with self._composition_semaphore:
+            composed = await asyncio.to_thread(self._compose_moves, shell, moves)
         # Lattice moves merge and cancel, but the deltas of the baselines are smaller as a chain.
         return min(composed, chain, key=len)
 
     def _compose_moves(self, shell: int, moves: Sequence[_ShellMoves]) -> bytes:
         move_count = sum(len(item.indices) for item in moves)
-        if move_count * _ELEMENTS_PER_SORTED_MOVE > self._shell_sizes[shell]:
+        is_dense = move_count * _ELEMENTS_PER_SORTED_MOVE > self._shell_sizes[shell]
+        if _encode_sum and self._context.manifest.index_dtype == np.int8:
+            # `np.concatenate` would release the GIL, and wait for it again, for each array.
+            indices = b"".join([item.indices.data for item in moves])
+            values = b"".join([item.values.data for item in moves])
+            # Every node must compute the same bytes, and only a dense sum wraps around in 8 bits.
+            return _encode_sum(indices, values, self._shell_sizes[shell], 8 if is_dense else 32)
+        if is_dense:
             return encode_dense(_add_moves(self._create_shell(shell), moves))
         return _encode_sorted_sum(moves) if move_count else b""
 

@@ -162,8 +162,7 @@ class Admission:
             is_urgent = False
         if message.model_id != self._context.model_id:
             raise DecodeError(f"the cluster has no model with the ID {message.model_id}")
-        # A simulation runs its devices on a few threads, each of which waits for this response.
-        if clock.has_simulated_time and self._has_simulated_clock:
+        if self._is_simulated(clock):
             self.pacer.stop_delaying()
             is_urgent = True
         else:
@@ -184,6 +183,10 @@ class Admission:
         if size > self.upload_limit:
             self._update_upload_limit(await read_view(self._context))
         return size <= self.upload_limit
+
+    def _is_simulated(self, clock: RequestClock) -> bool:
+        """A simulation runs its devices on a few threads, so a delay for batching only slows it."""
+        return clock.has_simulated_time and self._has_simulated_clock
 
     def _finish_request(self, request: Submission, result: Answer | Exception) -> None:
         if (respond := request.respond) is not None:
@@ -245,16 +248,17 @@ class Admission:
                 self._start_slow_decision(request, read)
 
     def _start_slow_decision(self, request: Submission, read: _Read) -> None:
-        self._deciding_count += 1
-        self._start_task(self._decide_slowly(request, read))
+        delays_commits = not self._is_simulated(request.clock)
+        self._deciding_count += delays_commits
+        self._start_task(self._decide_slowly(request, read, delays_commits))
 
-    async def _decide_slowly(self, request: Submission, read: _Read) -> None:
+    async def _decide_slowly(self, request: Submission, read: _Read, delays_commits: bool) -> None:
         try:
             await self._decide_request(request, read, read.cache.differences)
         except Exception as error:
             self._finish_request(request, error)
         finally:
-            self._deciding_count -= 1
+            self._deciding_count -= delays_commits
 
     async def _decide_request(
         self, request: Submission, read: _Read, differences: DifferenceSource
