@@ -58,3 +58,9 @@ it found 3%, and rounds became 606 s long. A long outage does the same to any fl
 | Count silent devices as absent only after two aborts | Not built. A rollout to 30% commits every other round, and would keep the large plan for ever |
 | Count only devices whose first slot has passed | Not built. A cluster can wait days for its devices, and then every slot has passed |
 | **Silent devices count while one of the last four versions had 75% of a cohort per round** | Chosen. It ends at the second abort of a version, so a real loss is followed two rounds later |
+
+## Spent budgets suspended training
+
+In a campaign with 40,000 bytes a day and 30% failed exchanges, the quorum rose from 3 to about 50 until midnight, with 0.3.1 too. Of 105 contributors, 17 were known to be
+stopped by their meters, and 42 were silent. Such a device now counts until the next day, like one that the gateway has deferred. A device whose failed attempts spend
+its budget cannot say so, and still looks dead.

@@ -379,6 +379,19 @@ async def test_minority_trains_for_only_one_period_after_an_outage(
     assert (await fleet.run_rounds(DEVICE_COUNT, 8))[1] > 0
 
 
+async def test_devices_that_their_meters_have_stopped_count_until_the_next_day(fleet):
+    harness, running_count = fleet.harness, DEVICE_COUNT // 3
+    await fleet.defer_first_check_ins()
+    plan, _ = await fleet.run_rounds(DEVICE_COUNT, 20)
+    for device in harness.devices[running_count:]:
+        ledger = replace((await harness.read_record(device)).ledger, metered_bytes=99_000)
+        await harness.change_record(device, ledger=ledger)
+    await fleet.run_rounds(running_count, math.ceil(plan.tiers[128].period_slots) + 3)
+    assert (await fleet.run_rounds(running_count, 4))[1] > 0
+    await fleet.end_round((await harness.read_view()).time + SECONDS_PER_DAY)
+    assert (await fleet.run_rounds(running_count, 4))[1] == 0
+
+
 async def test_outage_does_not_resume_suspended_training(fleet, monkeypatch):
     await fleet.run_rounds(DEVICE_COUNT, 20)
     await fleet.run_rounds(DEVICE_COUNT // 3, 20)

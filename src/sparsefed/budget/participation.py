@@ -7,6 +7,7 @@ training and discards nothing.
 
 Devices that back off after the cluster's own outage keep the state as it is, for one period between
 two contacts. The others then have about one turn each, as they do until any absence is noticed.
+So do devices that their wire meters have stopped, until the next day: they have used their budget.
 journal/participation.md has the alternatives.
 """
 
@@ -40,17 +41,17 @@ class Availability(Enum):
     """How the contributors compare with the required count."""
 
     SUFFICIENT = auto()
-    BACKING_OFF = auto()
-    """Sufficient only with those that an outage of the cluster has made back off."""
+    RETURNING = auto()
+    """Sufficient only with those whose absence has a known cause and end."""
     INSUFFICIENT = auto()
 
 
 TRANSITIONS = {
     (TrainingState.ACTIVE, Availability.SUFFICIENT): TrainingState.ACTIVE,
-    (TrainingState.ACTIVE, Availability.BACKING_OFF): TrainingState.ACTIVE,
+    (TrainingState.ACTIVE, Availability.RETURNING): TrainingState.ACTIVE,
     (TrainingState.ACTIVE, Availability.INSUFFICIENT): TrainingState.SUSPENDED,
     (TrainingState.SUSPENDED, Availability.SUFFICIENT): TrainingState.ACTIVE,
-    (TrainingState.SUSPENDED, Availability.BACKING_OFF): TrainingState.SUSPENDED,
+    (TrainingState.SUSPENDED, Availability.RETURNING): TrainingState.SUSPENDED,
     (TrainingState.SUSPENDED, Availability.INSUFFICIENT): TrainingState.SUSPENDED,
 }
 
@@ -60,13 +61,13 @@ class ContributorCounts(NamedTuple):
 
     total: int
     present: int
-    backing_off: int
+    returning: int
 
     def classify_availability(self, required_count: int) -> Availability:
         if self.present >= required_count:
             return Availability.SUFFICIENT
-        is_expected = self.present + self.backing_off >= required_count
-        return Availability.BACKING_OFF if is_expected else Availability.INSUFFICIENT
+        is_expected = self.present + self.returning >= required_count
+        return Availability.RETURNING if is_expected else Availability.INSUFFICIENT
 
 
 class ParticipationPeak(msgspec.Struct, frozen=True):

@@ -243,10 +243,12 @@ def _is_suspended(control: Control) -> bool:
 def _compute_peak(
     peak: ParticipationPeak, scan: FleetScan, now: float, requires_update: bool = False
 ) -> ParticipationPeak:
-    backing_off_count = (
-        scan.count_backing_off_contributors() if _is_outage_recent(scan.view, now) else 0
-    )
-    counts = ContributorCounts(*scan.count_contributors(requires_update), backing_off_count)
+    # A device may lose its state at every boot, so STATE_LOST has no known end.
+    activities = [Activity.METER_STOPPED, Activity.EARLIER_METER_STOP]
+    if _is_outage_recent(scan.view, now):
+        activities.append(Activity.BACKING_OFF)
+    returning_count = scan.count_contributors_with(activities)
+    counts = ContributorCounts(*scan.count_contributors(requires_update), returning_count)
     return update_peak(peak, counts, now)
 
 

@@ -207,8 +207,9 @@ class FleetScan:
         counts = self._counters.fleet[kernel.CONTRIBUTORS : kernel.FAULTS]
         return int(counts.sum()), _count_participants(counts, requires_update)
 
-    def count_backing_off_contributors(self) -> int:
-        return int(self._counters.fleet[kernel.CONTRIBUTORS + ACTIVITY.BACKING_OFF])
+    def count_contributors_with(self, activities: Collection[Activity]) -> int:
+        counts = self._counters.fleet[kernel.CONTRIBUTORS : kernel.FAULTS]
+        return sum(int(counts[ACTIVITIES.index(activity)]) for activity in activities)
 
     def count_remaining_contributors(self, view: ClusterView, time: float) -> int:
         """Count the participating contributors that cannot have left by the later `time`.
