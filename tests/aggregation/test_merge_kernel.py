@@ -1,6 +1,3 @@
-import os
-import subprocess
-import sys
 from contextlib import suppress
 
 import numpy as np
@@ -12,6 +9,7 @@ from sparsefed.aggregation.merge_kernel import add_updates
 from sparsefed.benchmark.updates import UpdateSpec, compute_reference_sum, generate_payload
 from sparsefed.compression.codec import BLOCK_SIZE, MAXIMUM_MAGNITUDE, encode_sparse
 from sparsefed.compression.varint import CodecError
+from tests.support.bounds_checks import run_with_bounds_checks
 from tests.support.vectors import generate_sparse_vectors
 
 pytestmark = pytest.mark.integration
@@ -79,11 +77,5 @@ def add_damaged_payloads():
                 add_updates(sums, payload[:length])
 
 
-def test_no_flipped_bit_or_truncation_makes_the_kernel_leave_an_array(pytestconfig):
-    """With this variable, which Numba reads at its import, such an access raises IndexError."""
-    code = f"import runpy; runpy.run_path({__file__!r})['add_damaged_payloads']()"
-    environment = os.environ | {"NUMBA_BOUNDSCHECK": "1"}
-    result = subprocess.run(
-        [sys.executable, "-c", code], env=environment, cwd=pytestconfig.rootpath, check=False
-    )
-    assert result.returncode == 0
+def test_no_flipped_bit_or_truncation_makes_the_kernel_leave_an_array():
+    run_with_bounds_checks(add_damaged_payloads)

@@ -1,5 +1,3 @@
-import os
-import subprocess
 import sys
 from pathlib import Path
 from types import SimpleNamespace
@@ -8,6 +6,7 @@ import numpy as np
 
 from sparsefed.compression.codec import BLOCK_SIZE, encode_sparse
 from sparsefed.coordinator.downloads import differences
+from tests.support.bounds_checks import run_with_bounds_checks
 
 
 def generate_payload(generator, size, count, magnitude):
@@ -44,11 +43,5 @@ def compare_kernel_with_numpy():
     assert compose_random_moves() == expected
 
 
-def test_kernel_has_the_bytes_of_numpy_and_stays_within_its_arrays(pytestconfig):
-    """With this variable, which Numba reads at its import, any other access raises IndexError."""
-    code = f"import runpy; runpy.run_path({__file__!r})['compare_kernel_with_numpy']()"
-    environment = os.environ | {"NUMBA_BOUNDSCHECK": "1"}
-    result = subprocess.run(
-        [sys.executable, "-c", code], env=environment, cwd=pytestconfig.rootpath, check=False
-    )
-    assert result.returncode == 0
+def test_kernel_has_the_bytes_of_numpy_and_stays_within_its_arrays():
+    run_with_bounds_checks(compare_kernel_with_numpy)
