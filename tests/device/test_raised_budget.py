@@ -9,6 +9,13 @@ from tests.support.devices.device_coordinator import ThreadedCoordinator
 from tests.support.devices.device_doubles import VirtualDevice, run_devices
 
 
+@pytest.fixture(autouse=True)
+def _lose_only_final_replies(monkeypatch):
+    """A timeout or a lost interim response would end the contact before the ledger's charge."""
+    monkeypatch.setattr("sparsefed.coordinator.gateway.http_connection.FIRST_INTERIM_SECONDS", 60)
+    monkeypatch.setattr("sparsefed.device.transport.SHORTEST_TIMEOUT_SECONDS", 30.0)
+
+
 @pytest.mark.parametrize("is_reply_lost", [False, True])
 @pytest.mark.parametrize("has_checked_in", [True, False])
 def test_download_for_a_raised_budget_has_full_segments(tmp_path, has_checked_in, is_reply_lost):
