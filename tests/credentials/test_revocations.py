@@ -314,7 +314,7 @@ def test_replacement_during_a_backup_stays_valid(cluster, tmp_path, monkeypatch,
     if is_restored:
         cluster.read_output("backup", "--output", tmp_path / "earlier")
         restore_backup(cluster, tmp_path / "earlier")
-    call_after_request(monkeypatch, "/devices/0", replace_device)
+    call_after_request(monkeypatch, "/devices$", replace_device)
     cluster.read_output("backup", "--output", path := tmp_path / "backup")
 
     restore_backup(cluster, path)
