@@ -20,3 +20,10 @@ def start_fleet(tmp_path):
             return coordinator, devices
 
         yield start
+
+
+@pytest.fixture
+def lose_only_final_replies(monkeypatch):
+    """A timeout or a lost interim response would end the contact before the gateway's commit."""
+    monkeypatch.setattr("sparsefed.coordinator.gateway.http_connection.FIRST_INTERIM_SECONDS", 60)
+    monkeypatch.setattr("sparsefed.device.transport.SHORTEST_TIMEOUT_SECONDS", 30.0)

@@ -130,6 +130,7 @@ def test_device_that_is_not_ahead_keeps_its_weights_and_its_version_numbers(star
 
 @with_and_without_new_epoch
 @pytest.mark.parametrize("is_in_backup", [True, False])
+@pytest.mark.usefixtures("lose_only_final_replies")
 def test_pending_update_is_applied_at_most_once(start_fleet, is_new_epoch, is_in_backup):
     fleet = start_fleet(tiers=[512])
     [device], coordinator = fleet.devices, fleet.coordinator
@@ -194,6 +195,7 @@ def test_power_loss_at_every_write_of_an_epoch_change(start_fleet, is_write_dura
 
 
 @with_and_without_new_epoch
+@pytest.mark.usefixtures("lose_only_final_replies")
 def test_restored_ledger_does_not_renew_the_budget(start_fleet, is_new_epoch):
     daily_bytes = 30_000
     fleet = start_fleet(Settings(daily_bytes=daily_bytes, recipe=RECIPE), (128, 256, 512))

@@ -8,12 +8,7 @@ from tests.device.test_budget_under_faults import MANIFEST, SETTINGS, train_mode
 from tests.support.devices.device_coordinator import ThreadedCoordinator
 from tests.support.devices.device_doubles import VirtualDevice, run_devices
 
-
-@pytest.fixture(autouse=True)
-def _lose_only_final_replies(monkeypatch):
-    """A timeout or a lost interim response would end the contact before the ledger's charge."""
-    monkeypatch.setattr("sparsefed.coordinator.gateway.http_connection.FIRST_INTERIM_SECONDS", 60)
-    monkeypatch.setattr("sparsefed.device.transport.SHORTEST_TIMEOUT_SECONDS", 30.0)
+pytestmark = pytest.mark.usefixtures("lose_only_final_replies")
 
 
 @pytest.mark.parametrize("is_reply_lost", [False, True])
