@@ -1,11 +1,13 @@
 import asyncio
+import itertools
 import random
 from types import SimpleNamespace
 
 import pytest
 
-from sparsefed.coordinator.gateway import pacing
+from sparsefed.coordinator.gateway import admission, pacing
 from sparsefed.coordinator.gateway.batching import Batcher
+from sparsefed.protocol.messages import Action
 
 
 def create_batcher(maximum_size, delay_seconds):
@@ -41,6 +43,33 @@ async def test_stalled_batch_does_not_delay_the_next_one():
     batcher.submit(lambda: results.put("second"))
     assert await results.get() == "second"
     gate.set()
+
+
+@pytest.mark.parametrize("function_name", ["read_view_and_devices", "commit_writes"])
+async def test_failure_reaches_only_the_requests_of_its_batch(harness, monkeypatch, function_name):
+    function, error = getattr(admission, function_name), OSError("the batch has failed")
+    batch_indices, has_second_batch = itertools.count(), asyncio.Event()
+
+    async def fail_first_batch(*arguments):
+        if next(batch_indices) == 0:
+            await has_second_batch.wait()
+            raise error
+        has_second_batch.set()
+        return await function(*arguments)
+
+    monkeypatch.setattr(admission, function_name, fail_first_batch)
+    for name in ("_READ_BATCH_SIZE", "_WRITE_BATCH_SIZE"):
+        monkeypatch.setattr(admission, name, 2)
+    harness.admission = admission.Admission(harness.context)
+    if function_name == "commit_writes":  # The first commit waits until its batch is full.
+        writes = harness.admission._writes
+        writes._get_delay = lambda *_: 0 if writes._batches else 3600
+
+    requests = [device.check_in() for device in harness.devices]
+    results = await asyncio.gather(*requests, return_exceptions=True)
+
+    assert [result.action for result in results if result is not error] == [Action.TRAIN]
+    assert harness.admission.waiting_count == 0
 
 
 @pytest.fixture

@@ -394,7 +394,8 @@ async def test_training_device_keeps_its_connection_at_the_limit(unstarted_serve
 
     await server.connect()
 
-    assert await idle_reader.read() == b""
+    with contextlib.suppress(ConnectionResetError):  # If the end of its handshake was unread.
+        assert await idle_reader.read() == b""
     writer.write(server.upload_start)
     await finish_upload(reader, writer)
 

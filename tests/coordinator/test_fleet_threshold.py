@@ -117,7 +117,8 @@ def test_flapping_link_takes_few_of_the_others_flags(device_count, minimum_share
     assert minimum_share < actual["flag"].sum() / expected["flag"].sum() < 1.03
 
 
-def test_repeated_counts_expire_seven_days_after_their_first_arrival():
+def test_repeated_counts_keep_the_day_of_their_first_arrival():
+    """`test_totals_are_the_sums_of_the_devices` checks their expiry seven days later."""
     report = update_surge_report(update_surge_report(None, COUNTS, 100), COUNTS, 105)
     assert report.arrival_day == 100
 

@@ -1,28 +1,39 @@
-"""A scan's totals and index, against each device's own status."""
+"""A scan's totals and index, against each device's status, and that against its record."""
 
 import dataclasses
 import random
 from collections import Counter
+from unittest.mock import Mock
 
 import pytest
+from hypothesis import given
+from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from sparsefed.budget.sites import SiteSettings
-from sparsefed.coordinator.devices.records import Contact, DeviceRecord, Ledger
+from sparsefed.coordinator.devices.records import (
+    Contact,
+    DeviceRecord,
+    Enrollment,
+    Ledger,
+    encode_record,
+)
 from sparsefed.coordinator.devices.store import StoredDevice
 from sparsefed.coordinator.devices.totals import scan as scan_module
 from sparsefed.coordinator.devices.totals import scanner as scanner_module
 from sparsefed.coordinator.devices.totals.activity import Activity, DeviceState
 from sparsefed.coordinator.devices.totals.classification import DeviceClassifier
-from sparsefed.coordinator.devices.totals.directory import fold_text
+from sparsefed.coordinator.devices.totals.directory import DeviceDirectory, fold_text
 from sparsefed.coordinator.devices.totals.scanner import FleetScanner
 from sparsefed.operations import device_search
 from sparsefed.operations.device_status import describe_device
 from sparsefed.operations.presentation import sort_sites
 from tests.support.coordinator_harness import CoordinatorHarness
+from tests.support.expected_classification import classify_record
 from tests.support.random_records import create_random_record
 
 DEVICE_COUNT = 5000
+TEXTS = st.text("aAsß東\n", min_size=1, max_size=4)
 
 
 class RandomFleet:
@@ -82,6 +93,13 @@ def describe_scan(scan):
     )
 
 
+async def test_status_follows_from_the_record(fleet):
+    for status in fleet.statuses:
+        record = fleet.records[status.device_number]
+        expected = classify_record(record, fleet.view)
+        assert (status.state, status.activity, status.is_over_budget) == expected, record
+
+
 async def test_compiled_scan_equals_the_scan_in_python(fleet, monkeypatch):
     expected = describe_scan(await FleetScanner(fleet.context).scan(fleet.view))
     monkeypatch.setattr(scanner_module, "COMPILED_DEVICE_COUNT", 0)
@@ -109,9 +127,10 @@ async def test_totals_are_the_sums_of_the_devices(fleet):
             for item in statuses
             if item.last_contact and item.state != "revoked"
         ]
-        assert group.surges.device_days == sum(
-            report.arrival_day > fleet.view.clock.day - 7 for report in filter(None, reports)
-        )
+        ages = Counter(fleet.view.clock.day - item.arrival_day for item in filter(None, reports))
+        assert ages.keys() == {0, 6, 7}
+        assert group.surges.device_days == ages[0] + ages[6]
+        assert (group.surges.onset_recall, group.surges.false_alarms_per_day) == (0.6, 2)
 
 
 async def test_index_finds_and_counts_the_devices_with_each_condition(fleet):
@@ -136,6 +155,18 @@ async def test_index_finds_and_counts_the_devices_with_each_condition(fleet):
             if condition and not text:
                 counts = scan.index.counts[condition]
                 assert (counts[site] if site else counts.total()) == len(expected_numbers)
+
+
+@given(st.lists(st.lists(TEXTS, min_size=1), min_size=1, max_size=3), TEXTS)
+def test_part_of_an_id_matches_like_a_substring(chunks, text):
+    directory = DeviceDirectory()
+    for ids in chunks:
+        records = [DeviceRecord(Enrollment(device_id, "site", 128, 0)) for device_id in ids]
+        rows = [(1, encode_record(record)) for record in records]
+        directory.add_ids(Mock(read_rows=Mock(return_value=rows)), len(ids))
+
+    expected = [text.casefold() in device_id.casefold() for ids in chunks for device_id in ids]
+    assert directory.match_ids(text).tolist() == expected
 
 
 @pytest.mark.parametrize("state", [None, *DeviceState])

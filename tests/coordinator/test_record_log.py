@@ -234,6 +234,30 @@ async def test_device_that_never_stops_writing_can_be_revoked(harness, monkeypat
     assert await write is False
 
 
+@pytest.mark.parametrize("timeout_seconds", [0, 3600])
+async def test_abandoned_claim_ends_after_its_timeout(harness, monkeypatch, timeout_seconds):
+    """Otherwise every read of the log's tail would transfer it until one of its devices writes."""
+    monkeypatch.setattr("sparsefed.coordinator.devices.log._CLAIM_TIMEOUT_SECONDS", timeout_seconds)
+    monkeypatch.setattr("sparsefed.coordinator.devices.log._FOLLOW_INTERVAL_SECONDS", 0)
+    operator, follower = create_node(harness), create_node(harness)
+    devices = [await prepare_change(operator, number, revoked=True) for number in (0, 1)]
+    assert not await operator.devices.write_records(devices, Transaction({"cluster/marker": 1}))
+    catch_up, ends = follower.log.catch_up, []
+
+    async def record_three_ends():
+        if len(ends) == 3:
+            raise asyncio.CancelledError
+        ends.append(await catch_up())
+        return ends[-1]
+
+    follower.log.catch_up = record_three_ends
+    with suppress(asyncio.CancelledError):
+        await follower.log.follow()
+
+    assert ends[0].claim.numbers == {0, 1}
+    assert ends[-1].claim.numbers == ({0, 1} if timeout_seconds else set())
+
+
 async def test_concurrent_writers_lose_no_increment(harness, monkeypatch):
     monkeypatch.setattr("sparsefed.coordinator.devices.log._CLAIM_WAIT_SECONDS", 0)
     monkeypatch.setattr(log_pages, "_READ_LIMIT", 5 * PAGE_ENTRY_COUNT)

@@ -177,6 +177,18 @@ def test_batch_is_atomic_if_its_writer_stops_at_any_write(tmp_path, monkeypatch)
     assert results.count(before) > 3 < results.count(after)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=TableUnavailableError, reason="the next frame follows a partly written one"
+)
+def test_snapshot_survives_a_writer_that_is_killed_while_it_saves_records(tmp_path):
+    table = load_table(tmp_path)
+    expected = table.read_rows(range(4))
+    with RecordTable(tmp_path).open_snapshot() as snapshot:
+        (tmp_path / "undo").write_bytes((100).to_bytes(4, "little") + b"\x81")
+        apply_writes(table, 2, BATCH)
+        assert read_snapshot(snapshot) == expected
+
+
 def test_read_that_overlaps_a_batch_is_repeated(tmp_path, monkeypatch):
     writer, reader, read = load_table(tmp_path), RecordTable(tmp_path), os.pread
 

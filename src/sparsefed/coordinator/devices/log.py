@@ -71,6 +71,8 @@ _COMMIT_ATTEMPT_COUNT = 8
 _REBUILD_TIMEOUT_SECONDS = 5.0
 _LOCK_TIMEOUT_SECONDS, _LOCK_POLL_SECONDS = 5.0, 0.001
 _CLAIM_WAIT_SECONDS, _CLAIM_POLL_SECONDS = 0.5, 0.01
+# Every read of the tail transfers the claim, also after its writer has failed or was refused.
+_CLAIM_TIMEOUT_SECONDS = 60.0
 _FOLLOW_INTERVAL_SECONDS = 2.0
 
 ResultT = TypeVar("ResultT")
@@ -182,11 +184,17 @@ class RecordLog:
         return False
 
     async def follow(self) -> NoReturn:
-        """Keep the table of a node without requests near the log's end, and prune its outcomes."""
-        checked_page, pruned_number = 0, 0
+        """Keep an idle node's table current, prune its outcomes, and end abandoned claims."""
+        checked_page, pruned_number, claim_revision, claim_time = 0, 0, 0, 0.0
         while True:
             with suppress(MetadataUnavailableError, BlobUnavailableError, OSError):
-                if (page := (await self.catch_up()).page) != checked_page:
+                end = await self.catch_up()
+                if end.claim_revision != claim_revision:
+                    claim_revision, claim_time = end.claim_revision, time.monotonic()
+                elif end.claim.numbers and time.monotonic() >= claim_time + _CLAIM_TIMEOUT_SECONDS:
+                    log_pages.set_claim(release := Transaction(), Claim(), claim_revision)
+                    await release.commit(self._metadata)
+                if (page := end.page) != checked_page:
                     checkpoint = await log_pages.read_checkpoint(self._metadata)
                     if checkpoint.number != pruned_number:
                         await self.prune_outcomes(checkpoint)
