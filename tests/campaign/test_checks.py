@@ -6,7 +6,12 @@ import numpy as np
 import pytest
 import xxhash
 
-from sparsefed.campaign.recording.checks import check_quorums, check_sums, check_verdicts
+from sparsefed.campaign.recording.checks import (
+    _is_undone_version,
+    check_quorums,
+    check_sums,
+    check_verdicts,
+)
 from sparsefed.campaign.recording.record import Backup, Branch, Update, Version
 from sparsefed.compression.codec import add_payload
 from sparsefed.compression.update import compress_update
@@ -83,3 +88,22 @@ def test_version_needs_its_quorum_unless_a_rollback_follows(quorum, violation_co
     update = create_update(1)
     versions = {1: create_version(1, [update], quorum), 2: create_version(2, [update], 1)}
     assert len(run_check(check_quorums, [Branch(versions=versions)], update)) == violation_count
+
+
+@pytest.mark.parametrize(
+    ("name", "cause", "next_version", "expected"),
+    [
+        ("shell-0", "its model replaced", 3, True),
+        ("shell-0", "its model replaced", 2, False),
+        ("shell-0", "its log is damaged", 3, False),
+        ("update", "its model replaced", 3, False),
+    ],
+)
+def test_agent_may_discard_weights_only_after_missing_two_replacements(
+    name, cause, next_version, expected
+):
+    branch = Branch(versions={number: create_version(number, []) for number in (1, 2, 3)})
+    activations = [(1, 1), (3, 0), (4, next_version)]
+    events = [{"kind": "activation", "time": time, "version": item} for time, item in activations]
+    loss = {"name": name, "cause": cause, "time": 2}
+    assert _is_undone_version([branch], SimpleNamespace(events=events), loss) is expected

@@ -5,6 +5,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from itertools import combinations, pairwise
+from typing import Any
 
 import numpy as np
 import xxhash
@@ -73,9 +74,7 @@ def check_mass(branches: Branches, agents: Agents) -> Iterator[str]:
         for event in agent.events:
             if event["kind"] == "retirement":
                 residual_names.setdefault(event["sequence"], event["name"])
-            elif event["kind"] == "loss" and not (
-                event["name"].startswith("shell-") and _find_branch(branches, event["time"]) > 0
-            ):
+            elif event["kind"] == "loss" and not _is_undone_version(branches, agent, event):
                 yield f"{agent.name} lost its file {event['name']}: {event['cause']}"
         residual_names.setdefault(last_sequence := agent.final_state["sequence"], "residual")
         for start, end in pairwise([0, *residual_names]):
@@ -89,6 +88,20 @@ def check_mass(branches: Branches, agents: Agents) -> Iterator[str]:
                     add_payload(balance, update.payload)
             if count := np.count_nonzero(balance):
                 yield f"the mass of {agent.name} up to update {end} differs at {count} indices"
+
+
+def _is_undone_version(branches: Branches, agent: AgentRecord, loss: dict[str, Any]) -> bool:
+    """An agent discards its weights after a restore, or if its model has left and come back."""
+    is_shell = str(loss["name"]).startswith("shell-")
+    if not is_shell or _find_branch(branches, loss["time"]) > 0:
+        return is_shell
+    activations = [item for item in agent.events if item["kind"] == "activation"]
+    versions = [(item["time"] > loss["time"], item["version"]) for item in activations]
+    held = max((version for is_later, version in versions if not is_later), default=0)
+    following = next((version for is_later, version in versions if is_later and version), math.inf)
+    missed = (item for item in branches[0].versions.values() if held < item.version <= following)
+    # The first version of a model has no updates.
+    return "replaced" in loss["cause"] and sum(not item.update_counts[0] for item in missed) >= 2
 
 
 def check_durability(branches: Branches, _agents: Agents) -> Iterator[str]:
