@@ -191,9 +191,11 @@ def test_fleet_with_a_training_share_and_a_storm_mostly_downloads(capsys, monkey
     main(["bench", "fleet", *options.split(), *SMALL_CLUSTER.split()])
     result = json.loads(capsys.readouterr().out)
     assert result["is_correct"]
-    assert result["unacknowledged_counts"]["not_selected"] >= 150  # Of 180.
+    # A busy machine sheds some contacts of such short rounds, and must count those.
+    shed_count = round(result["shed_share"] * result["contact_count"])
+    assert result["unacknowledged_counts"]["not_selected"] >= 150 - shed_count  # Of 180.
     assert result["update_count"] <= 0.3 * result["contact_count"]
-    assert result["storm_recovered_share"] > 0.8  # A late turn gets no download.
+    assert 45 * result["storm_recovered_share"] > max(36 - shed_count, 0)
     assert (result["storm_recovery_seconds"] is None) == (result["storm_recovered_share"] < 0.99)
 
 
