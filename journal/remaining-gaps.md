@@ -34,6 +34,9 @@ Evidence beyond one standard error moves the share either way. *Worse* counts ha
 | That, and evidence for the model | 6.35 | 2.5 | |
 | **That, and the same margin for evidence against it** | 6.43 | 3.0 | 14.05 |
 
+With the same weights on `builtin`, the new shares add 0.2 to 0.3 at 1,625,000 parameters (two seeds, 0.01 to 0.04 days), and 0.1 to 0.2
+at real size (one seed, 200 devices, until 0.02 days).
+
 **A load that repeats the capacity.** `wifi` has plateaus, and a quantile of the history often lies on one. The probability is now
 scaled by how many of the last 12 rows exceeded the capacity instead of equaling it. The worst bin went from -13 to 4 points, and the
 minutes from 18.3 to 19.7. The first version **failed** (10 points, 17.9): it counted 288 rows, also once the load was far above.
