@@ -41,9 +41,10 @@ def raise_budget_before_a_repeat(tmp_path, daily_bytes):
         device = VirtualDevice(coordinator, credential)
         device.host.has_training_data = lambda: False
         device.response_loss = 1.0
-        while not device.observer.failures:
+        # An attempt can also fail before its charge.
+        while not (charged_ledger := coordinator.read_record(1).ledger).charged_bytes:
             device.run_step()
-        charged_ledger = coordinator.read_record(1).ledger
+        assert device.observer.failures
         coordinator.set_daily_bytes(daily_bytes)
         device.response_loss = 0.0
         run_devices([device], device.host.time + 6 * 3_600)
