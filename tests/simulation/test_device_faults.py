@@ -1,11 +1,8 @@
 import pytest
 
-from tests.support.simulations import simulate_scenario
+from tests.support.simulations import simulate_scenario, simulate_training
 
 pytestmark = pytest.mark.integration
-
-# Scoring the default test period takes half of the CPU time of a run.
-SHORT_TEST_PERIOD = {"test_share": 0.02}
 
 
 def test_retries_apply_and_charge_once(tmp_path):
@@ -16,7 +13,7 @@ def test_retries_apply_and_charge_once(tmp_path):
         "reboots_per_day": 8,
         "clock_skew_seconds": 6 * 3600,
     }
-    report = simulate_scenario(tmp_path, days=1.5, fleet=fleet, telemetry=SHORT_TEST_PERIOD)
+    report = simulate_training(tmp_path, days=1.5, fleet=fleet)
     updates = report["updates"]
     assert updates["duplicate_requests"] > updates["acknowledged"] / 3 > 10
     assert updates["acknowledged"] == updates["applied"] + updates["staged"]
@@ -31,7 +28,7 @@ def test_fleet_recovers_from_an_outage_a_reboot_and_a_wipe(tmp_path):
         {"at_day": 0.75, "kind": "wipe"},
     ]
     fleet = {"events": events, "reboots_per_day": 0, "late_join_share": 0}
-    report = simulate_scenario(tmp_path, days=2.0, fleet=fleet, telemetry=SHORT_TEST_PERIOD)
+    report = simulate_training(tmp_path, days=2.0, fleet=fleet)
     lag = {round(point["day"] * 24): point for point in report["version_lag"]}
     assert lag[7]["head_version"] == lag[4]["head_version"] < lag[17]["head_version"]
     assert report["rounds"]["aborted"] > 0
@@ -60,7 +57,7 @@ def test_device_without_enough_telemetry_gets_no_assignment(tmp_path):
 
 def test_slow_devices_are_not_starved(tmp_path):
     fleet = {"device_count": 100, "bandwidth_kbit_per_second": 2, "late_join_share": 0}
-    report = simulate_scenario(tmp_path, fleet=fleet, telemetry=SHORT_TEST_PERIOD)
+    report = simulate_training(tmp_path, fleet=fleet)
     participation = report["participation"]
     slowest = participation["by_bandwidth"][0]
     assert slowest["maximum_kbit_per_second"] < 1

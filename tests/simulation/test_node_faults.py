@@ -8,7 +8,12 @@ from sparsefed.campaign.simulations import create_schedule, find_problems
 from sparsefed.simulation.report.builder import write_report
 from sparsefed.simulation.run.fault_actions import FAULT_ACTIONS
 from sparsefed.simulation.scenario.definition import load_scenario
-from tests.support.simulations import run_sparsefed, simulate_scenario, write_scenario
+from tests.support.simulations import (
+    run_sparsefed,
+    simulate_scenario,
+    simulate_training,
+    write_scenario,
+)
 
 pytestmark = pytest.mark.integration
 
@@ -42,21 +47,21 @@ def test_faults_fire_in_their_phase_even_at_the_end_of_the_run(tmp_path):
 
 def test_outage_of_the_cluster_costs_devices_no_simulated_time(tmp_path):
     fault = {"at_day": 0.1, "kind": "kill", "target": "all", "phase": "collect"}
-    expected = simulate_scenario(tmp_path / "healthy")["updates"]["applied"]
-    report = simulate_scenario(tmp_path / "outage", cluster={"faults": [fault]})
+    expected = simulate_training(tmp_path / "healthy")["updates"]["applied"]
+    report = simulate_training(tmp_path / "outage", cluster={"faults": [fault]})
     assert report["faults"][0]["fired"]
     assert report["updates"]["applied"] > 0.85 * expected
 
 
 def test_jump_of_all_clocks_changes_no_result(tmp_path):
     fault = {"at_day": 0.1, "kind": "clock_jump", "target": "all", "phase": "collect"}
-    report = simulate_scenario(tmp_path / "jump", cluster={"faults": [fault]})
+    report = simulate_training(tmp_path / "jump", cluster={"faults": [fault]})
     assert find_problems(report) == []
     # Device faults make two runs differ by themselves. A timeout costs a third of this budget, and
     # near its end a TCP acknowledgement decides a contact. A reboot races with its last request.
     fleet = NO_DEVICE_FAULTS
-    expected = simulate_scenario(tmp_path / "healthy", fleet=fleet)
-    report = simulate_scenario(tmp_path / "equal", fleet=fleet, cluster={"faults": [fault]})
+    expected = simulate_training(tmp_path / "healthy", fleet=fleet)
+    report = simulate_training(tmp_path / "equal", fleet=fleet, cluster={"faults": [fault]})
     assert find_problems(report) == []
     assert expected["budget"]["over_budget_refusals"] == 0
     assert (report["updates"], report["rounds"]) == (expected["updates"], expected["rounds"])
@@ -66,7 +71,7 @@ def test_rounds_with_a_complete_cohort_seal_early_across_a_jump_of_all_clocks(tm
     # One device that is offline, slow or out of budget keeps its round open until the deadline.
     fleet = NO_DEVICE_FAULTS | {"availability": 1.0, "late_join_share": 0, "training_seconds": 1}
     fault = {"at_day": 0.1, "kind": "clock_jump", "target": "all", "phase": "collect"}
-    simulate_scenario(tmp_path, days=0.2, fleet=fleet, cluster={"faults": [fault]}, **AMPLE_BUDGET)
+    simulate_training(tmp_path, days=0.2, fleet=fleet, cluster={"faults": [fault]}, **AMPLE_BUDGET)
     seals = re.findall(r'"is_early": ?(true|false)', (tmp_path / "logs" / "node0.log").read_text())
     assert seals.count("true") > len(seals) / 2, seals
 
@@ -74,8 +79,8 @@ def test_rounds_with_a_complete_cohort_seal_early_across_a_jump_of_all_clocks(tm
 def simulate_jump_with_ample_budget(tmp_path, **changes):
     fault = {"at_day": 0.1, "kind": "clock_jump", "target": "all", "phase": "collect"}
     options = AMPLE_BUDGET | changes
-    expected = simulate_scenario(tmp_path / "healthy", **options)
-    report = simulate_scenario(tmp_path / "jump", cluster={"faults": [fault]}, **options)
+    expected = simulate_training(tmp_path / "healthy", **options)
+    report = simulate_training(tmp_path / "jump", cluster={"faults": [fault]}, **options)
     assert find_problems(report) == []
     assert expected["budget"]["over_budget_refusals"] == 0
     return expected, report

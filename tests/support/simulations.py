@@ -38,6 +38,11 @@ def simulate_scenario(directory, **changes):
     return report
 
 
+def simulate_training(directory, **changes):
+    """For tests that check no forecast. Scoring the usual test period doubles the CPU time."""
+    return simulate_scenario(directory, telemetry={"test_share": 0.02}, **changes)
+
+
 def start_sparsefed(*arguments, **options):
     command = [*SPARSEFED, *map(str, arguments)]
     return subprocess.Popen(
