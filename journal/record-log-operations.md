@@ -44,3 +44,31 @@ Afterwards, with as many keys but a log of 4,000 entries, one voter took 5.3 to 
 Every start also verifies the node's blobs, now in groups instead of one thread switch for each of tens of thousands of batches.
 
 Readiness used to learn of an unverified copy of etcd's database from a poll. Each request now checks the file.
+
+## Results
+
+[The figures](../docs/performance.md#failover-and-recovery) are of two runs. In the first, a migration and a restore of 10,000,000 devices shared the
+machine's disk, and the host withheld CPU time. Its check-in p99 was 8 s before any fault, and the cluster did not work off its backlog between the last
+three faults, which were 5 s apart. In the second, 30 s apart, it did: the p99 was 0.5 to 1.9 s around single kills, and 12 to 33 s after double
+kills and during the rebuild of a disk. The cause of the last figure was not examined.
+
+The migration of 60,000 devices finished with sampled records intact after kills of one, two and three nodes. With 1,000,000, it had continued after the same
+kills when the run's time ended. Each cold start on the old database cost 40 to 80 s.
+
+**What stands in the way.** A table loads about 330,000 records a second in one Python thread, which is 30 of the 40 s of a rebuild. Under load, the
+repair of thousands of batch blobs and their replay take about 20 s each. A restart is bounded by the imports (1 s) and by Numba (2 s). An upgrade's outage
+is half the check of the old database, which is in Python and visits every revision.
+
+## Fault runs
+
+205 bit flips had no violation. Of 84 reproductions of earlier bugs, 81 passed unchanged and none showed its bug. One hides a device's key in etcd, and
+passed as a copy that hides a log entry and deletes the table. One passed with a longer timeout for its setup, and one needs nodes of two releases.
+
+The campaign ran on a machine with four to five runnable threads per core. Four schedules failed, none with a wrong answer:
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 41002 | The next commit came 38 s after a kill | It ran at a low priority, and a node's imports took 14 s. Not examined further |
+| 42022 | 36 s | A new leader served after 5 s, but the automatic quorum had just risen from 3 to 52, as it did once more without a fault |
+| 42033 | 41 s after a restore | The restored records looked overdue, so training was suspended until the devices had checked in |
+| 43011 | An agent discarded its weights without a restore | The check was wrong: the agent had missed two replacements that led back to its model. With the corrected check, the record passes |
