@@ -19,6 +19,8 @@ from tests.support.simulations import start_sparsefed, wait_for_line, write_scen
 
 pytestmark = pytest.mark.integration
 
+# The default test period of such a run would take minutes to score before the training starts.
+LONG_RUN = {"days": 100, "telemetry": {"test_share": 0.01}}
 SIGNAL_SENDERS = {
     "ctrl-c": lambda process_id: os.killpg(process_id, signal.SIGINT),
     "terminate": lambda process_id: os.kill(process_id, signal.SIGTERM),
@@ -85,7 +87,7 @@ def end_command(process, send_signal):
     ],
 )
 def test_signal_ends_a_simulation(tmp_path, stage, ending):
-    scenario = write_scenario(tmp_path, days=100)
+    scenario = write_scenario(tmp_path, **LONG_RUN)
     with run_in_own_group("simulate", scenario, "--output-directory", tmp_path) as process:
         wait_for_line(process, stage)
         assert "error" not in end_command(process, SIGNAL_SENDERS[ending])
@@ -93,7 +95,7 @@ def test_signal_ends_a_simulation(tmp_path, stage, ending):
 
 
 def test_crash_of_a_shard_ends_a_simulation(tmp_path):
-    scenario = write_scenario(tmp_path, days=100)
+    scenario = write_scenario(tmp_path, **LONG_RUN)
     with run_in_own_group("simulate", scenario, "--output-directory", tmp_path) as process:
         wait_for_line(process, "Training")
         errors = end_command(process, lambda _: find_shard(process).kill())
@@ -126,7 +128,7 @@ def test_signal_ends_a_campaign(tmp_path, ending):
 
 
 def test_signal_ends_an_attached_shard_whose_cluster_is_down(tmp_path):
-    scenario = write_scenario(tmp_path, days=100)
+    scenario = write_scenario(tmp_path, **LONG_RUN)
     setup = prepare_run(scenario)
     directory = tmp_path / "cluster"
     cluster = LocalCluster.create(
