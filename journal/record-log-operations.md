@@ -64,7 +64,7 @@ is half the check of the old database, which is in Python and visits every revis
 205 bit flips had no violation. Of 84 reproductions of earlier bugs, 81 passed unchanged and none showed its bug. One hides a device's key in etcd, and
 passed as a copy that hides a log entry and deletes the table. One passed with a longer timeout for its setup, and one needs nodes of two releases.
 
-The campaign ran on a machine with four to five runnable threads per core. Of 78 finished schedules, four failed, none with a wrong answer:
+Seeds 45000 to 45039 all passed at `0b77d9d4`, beside the test suite. Before that, the campaign ran on a machine with four to five runnable threads per core. Of 78 finished schedules, four failed, none with a wrong answer:
 
 | Seed | Failure | Cause |
 |---|---|---|

@@ -57,4 +57,5 @@ contacts hedged, and 19 to 44% were shed. Two causes fit, and no run has separat
 - Each hedge costs the load generator another handshake, and its own lateness counts as latency. The best run was one of two in which
   the host did not take the VM's cores away.
 
-The next run should have `--gateway-count 4 --process-count 8`, and one without hedges.
+With `--gateway-count 4 --process-count 14` on 32 idle cores (`914f5f0d`, alternating), the p99 was 1.00, 1.15 and 1.82 s after a kill, and 1.65, 1.20 and 1.51 s
+after a pause. At most 0.02% were shed, and the version came 0.21 to 0.31 s after its deadline. That changed both suspects at once, so they are still not separated.

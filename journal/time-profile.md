@@ -39,3 +39,64 @@ The nodes were idle for 70 to 72% of their cores' time, computed or sent for 21 
 - A shard takes three devices at a time through three stages, and computes nothing while they wait for a gateway. Each round has two barriers.
 - A request takes 0.25 s on nodes that are 70% idle, because a node has two gateways and paces their batches.
 - Of an agent's 0.30 s for an update, the training is 0.10 s. Compressing and logging the update take 0.11 s, and the reported errors 0.08 s.
+
+## At `188c2b23`: slower
+
+This commit has the batch gateway with four processes a node, the record log, one window and one group for each round, and a faster merge kernel.
+**It took 599 s, against a limit of 140 s** (77 s of CPU and 63 s of merges). The hosts were worse: they took 12 and 18% of two nodes' time, and the
+unchanged training took 0.14 s instead of 0.10. So the run ranks no single change, but it found three faults of the design:
+
+| Finding | Measurement | Change |
+|---|---|---|
+| 576 enrollments conflict in the change log, although none changes a device | 85 s until the last shard had its credentials | Shards read them without a change |
+| Gateways compose the differences of a new version at the front of the burst | 35% of a gateway. Check-ins took 0.54 s, and 3.0 s at the p99 | [A kernel, and two waits fewer](check-in-burst.md) |
+| A node that is slow under the burst closes its port, which loads the others | 12 such events, and one change of leader | None |
+
+The gain was 11.9%, and the audit was clean. The lower gain was not explained, and did not recur.
+
+## At `914f5f0d`
+
+**362 s, against a limit of 120 s** (79 s of CPU and 41 s of merges), which is 3.0 times. The first run had 4.5 times its limit, and took 16% longer.
+These hosts took under 3% of the nodes' time, but the training took 0.12 s. Three runs on different hosts do not separate a gain of that size from their noise.
+
+| Phase | Half, s | 90%, s | Last, s | Then, until the next step | Shards' time up to the 90% | Why the last was last |
+|---|---|---|---|---|---|---|
+| Credentials and telemetry | 2 | 4 | 4 | | 29% computing, 71% waiting | A late reply (50%), and a slower machine |
+| 54 rounds | 146 | 189 | 238 | 46 s, mostly merging | 34% computing, 40% waiting for a gateway, 3% for the clock's reply, 24% for other shards | More work (1.4 times the mean) and slower machines: 63% computing, 34% gateways |
+| 4 rounds with an evaluation | 12 | 34 | 58 | 4 s | 29% computing, 14% gateways, 57% others | More work: 79% evaluating, which only 256 shards do |
+| Output | 6 | 8 | 15 | | 78% computing | More work: 8 shards also record all versions |
+
+| Request | Count | Median, s | Slowest 1%, s |
+|---|---|---|---|
+| Connection with TLS | 147,203 | 0.03 | 0.81 |
+| Check-in | 138,634 | 0.41 | 1.59 |
+| Upload | 88,914 | 0.24 | 1.26 |
+
+The nodes were idle for 61 to 67%, computed or sent for 31 to 34%, and waited 2 to 3% for their disks. They sent 7 to 11 GB each. No node was slow, and the leader
+did not change. The gain was 12.8%, and the audit found no violation and no gap.
+
+**What stands in the way,** of the 242 s above the limit:
+
+- **The burst at the gateways, about 80 s** of a shard's mean time. A round's 2,400 check-ins start at once, and they are slower than in the first run, in which
+  they came in two groups. The nodes send 0.5 GB a round, and their peak rates add up to 0.49 GB/s, so the bytes alone take about 1 s of a round's 5.
+  More nodes were not tried. A real fleet spreads these contacts over the round.
+- **Uneven shards, about 140 s** from the median shard to the last. A shard trains 2.8 devices a round on average, the last one 1.4 times as many, and the
+  machines differ. A device's state lives in its shard, so no other can take its work. The evaluations are 46 s of this, and could run while their shard waits.
+- **The limit itself is high.** The training is 19 s of a shard's 79 s. The reported errors (22 s) and the update's compression and log (20 s) each cost more. The reports
+  took 51 ms a check-in here, against 32 ms in the first run, although [they became cheaper](row-cost.md) in isolation. That is not explained.
+  The merge took 0.70 s, against 0.50 s, so its faster kernel does not show at 1,600 updates of the inner shell.
+
+## Ten million devices
+
+The question for separate machines was whether three 4-core nodes serve 3,000 contacts/s over a real network. It is unanswered, because one 8-core
+load generator cannot offer them: a client's contact costs it over 2 ms, of which the TLS handshake is about half.
+
+| Attempt | Result |
+|---|---|
+| 10,000,000 devices at `7f5b85f8` | Enrollment made 8,000 devices/s on idle cores, in a chain of round trips. Stopped. Requests then got 16,000 devices instead of 2,000 |
+| 1,000,000 at `d0fd2e4e` | Two rounds at 2,900 contacts/s, with a p99 of 2 s. Then the saturated generator fell behind without bound. The gateways took 0.9 ms a contact |
+| 10,000,000 at `a252fec4` | Enrolled in 620 s. The generator fell behind at once, and spent two thirds of its time in the kernel, with 108,000 sockets. The nodes were 80% idle. More ephemeral ports did not let it recover |
+| That cluster without load | `status` 3.6 to 4.3 s; `backup` 36 s and 194 MiB; a killed voter ready after 6.4 and 5.2 s, and after 76 s with an empty disk |
+
+`bench fleet` needs shards on several hosts, as `bench round` has. [On one machine](../docs/performance.md#ten-million-devices), with 20 cores for the generator,
+the nodes served that load at 1.4 ms a contact, against a roofline of 0.65. Three quarters of that are the gateways.
