@@ -36,18 +36,23 @@ def read_text(path: Path, maximum_bytes: int = MAXIMUM_JSON_BYTES) -> str:
 
 def read_toml(path: Path) -> dict[str, Any]:
     """Return the file's top-level table. An InputError names `path`."""
+    text = read_text(path, MAXIMUM_TOML_BYTES)
+    try:
+        return parse_toml(text)
+    except InputError as error:
+        raise InputError(f"{path}: {error}") from error
+
+
+def parse_toml(text: str) -> dict[str, Any]:
+    """Return the top-level table in `text`. Raises InputError."""
     import tomllib  # The agent reads no TOML, and the module adds to its resident set.
 
-    text = read_text(path, MAXIMUM_TOML_BYTES)
     if match := _LONG_DOTTED_KEY.search(text):
         line_number = text.count("\n", 0, match.start()) + 1
         raise InputError(
-            f"{path}: line {line_number} has a name of more than {MAXIMUM_KEY_PART_COUNT} parts"
+            f"line {line_number} has a name of more than {MAXIMUM_KEY_PART_COUNT} parts"
         )
-    try:
-        return dict(_parse_document(tomllib.loads, text))
-    except InputError as error:
-        raise InputError(f"{path}: {error}") from error
+    return dict(_parse_document(tomllib.loads, text))
 
 
 def parse_json(text: str | bytes) -> Any:

@@ -176,3 +176,49 @@ def test_file_that_moves_the_run_before_the_others_is_named(load_text, telemetry
     (telemetry_directory / "d.csv").write_text("timestamp,downlink_mbps,client_count\n" + rows)
     with pytest.raises(InputError, match=r"most files have no row .*d\.csv ends"):
         FleetTelemetry(load_text("telemetry.directory = 'files'"))
+
+
+def test_overrides_replace_and_add_dotted_keys(tmp_path):
+    path = tmp_path / "scenario.toml"
+    path.write_text("days = 3\nFleet = { Device-Count = 60, availability = 0.5 }")
+    overrides = [
+        "fleet.device_count=1_000",
+        "training.preset=STC",
+        "training.recipe.step_count = 5",
+        "fleet.events=[{ at_day = 1, kind = 'reboot' }]",
+        "seed=4",
+        "seed=5",
+    ]
+    scenario = load_scenario(path, overrides)
+    assert (scenario.days, scenario.seed, scenario.training.preset) == (3, 5, "stc")
+    assert (scenario.fleet.device_count, scenario.fleet.availability) == (1000, 0.5)
+    assert scenario.training.get_recipe().step_count == 5
+    assert scenario.fleet.events[0].kind == "reboot"
+
+
+def test_path_of_an_override_is_relative_to_the_working_directory(telemetry_directory, monkeypatch):
+    path = telemetry_directory / "scenario.toml"
+    path.write_text("")
+    monkeypatch.chdir(telemetry_directory.parent)
+    for scenario_path in (path, None):
+        scenario = load_scenario(scenario_path, ["telemetry.directory=files"])
+        assert scenario.telemetry.directory == str(telemetry_directory)
+        assert scenario.fleet.device_count == 3
+
+
+@pytest.mark.parametrize(
+    ("override", "message"),
+    [
+        ("days", "is not KEY=VALUE"),
+        ("days=", "is not KEY=VALUE"),
+        ("fleet..availability=1", "is not KEY=VALUE"),
+        ("fleet.devices=5", "unknown field `devices`"),
+        ("fleet.availability=2", "at `fleet.availability`"),
+        ("fleet.events=[{", "not valid TOML"),
+        ("seed.value=1", "seed is not a table"),
+    ],
+)
+def test_invalid_override_is_named(override, message):
+    with pytest.raises(InputError, match=message) as error:
+        load_scenario(None, ["seed=2", override])
+    assert override in str(error.value)

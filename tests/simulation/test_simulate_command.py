@@ -98,6 +98,8 @@ def test_simulation_trains_within_the_budget_and_can_be_reported_again(tmp_path)
         (["--shard-count=2"], "need --attach"),
         (["--process-count=0"], "--process-count must be at least 1"),
         (["--attach=cluster", "--process-count=2"], "do not apply with --attach"),
+        (["--attach=cluster", "--seeds=1,2"], "--seeds needs a new cluster"),
+        (["--seeds=1,-2"], "seed=-2"),
     ],
 )
 def test_conflicting_options_are_named(tmp_path, capsys, arguments, message):

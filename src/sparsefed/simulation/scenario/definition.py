@@ -2,6 +2,7 @@
 
 import math
 import re
+from collections.abc import Sequence
 from dataclasses import fields
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, Literal
@@ -11,7 +12,7 @@ from msgspec import Meta, field
 from msgspec.structs import replace
 
 from sparsefed.budget.recipe import PRESETS, Preset, Recipe, change_recipe
-from sparsefed.documents import read_text, read_toml
+from sparsefed.documents import parse_toml, read_text, read_toml
 from sparsefed.errors import InputError
 from sparsefed.forecasting.surge.flag import (
     DEFAULT_FALSE_ALARMS_PER_DAY,
@@ -28,6 +29,7 @@ MINIMUM_EVALUATED_DEVICE_COUNT = 256
 _MINIMUM_DAYS = 0.0001
 _MAXIMUM_DAYS = 400
 _ENUMERATED_KEYS = {"kind", "faulty_kind", "target", "phase", "preset", "date_order"}
+_PATH_KEYS = {"telemetry.directory", "model.manifest", "model.module_directory"}
 
 RoundPhase = Literal["collect", "merge", "publish"]
 
@@ -242,21 +244,26 @@ class Scenario(_Section, frozen=True):
     cluster: ClusterSection = field(default_factory=ClusterSection)
 
 
-def load_scenario(path: Path | None) -> Scenario:
-    """Return the validated scenario in the TOML file `path`, or the defaults for `None`."""
-    if path is None:
-        return Scenario()
-    table = read_toml(path)
+def load_scenario(path: Path | None, overrides: Sequence[str] = ()) -> Scenario:
+    """Return the validated scenario in the TOML file `path`, or the defaults for `None`.
+
+    Each of `overrides` is a `KEY=VALUE` that replaces the value of a dotted key.
+    """
+    table = {} if path is None else read_toml(path)
+    base_directory = Path.cwd() if path is None else path.resolve().parent
+    source = " with ".join(str(part) for part in (path, ", ".join(overrides)) if part)
     try:
         document = _normalize_document(table)
+        for override in overrides:
+            _apply_override(document, override)
         # Without `strict`, a quoted number is accepted, and so are the tiers as table keys.
         scenario = msgspec.convert(document, Scenario, strict=False)
-        scenario = _resolve_telemetry(scenario, path.resolve().parent)
-        scenario = _resolve_model(scenario, path.resolve().parent, set(document.get("model", ())))
+        scenario = _resolve_telemetry(scenario, base_directory)
+        scenario = _resolve_model(scenario, base_directory, set(document.get("model", ())))
         scenario = _resolve_fleet_size(scenario, set(document.get("fleet", ())))
         _check_consistency(scenario)
     except (msgspec.ValidationError, InputError) as error:
-        raise InputError(f"{path}: {str(error).replace('`$.', '`')}") from error
+        raise InputError(f"{source}: {str(error).replace('`$.', '`')}") from error
     return scenario
 
 
@@ -295,6 +302,27 @@ def _normalize_document(value: Any, key: str = "") -> Any:
         return [_normalize_document(item, key) for item in value]
     is_name = key in _ENUMERATED_KEYS or key.endswith(("_column", "_columns"))
     return normalize_name(value) if is_name and isinstance(value, str) else value
+
+
+def _apply_override(document: dict[str, Any], override: str) -> None:
+    """A value that is not TOML is a string. A path is relative to the working directory."""
+    key, separator, text = override.partition("=")
+    *table_names, name = names = [normalize_name(part) for part in key.split(".")]
+    if not (separator and all(names) and text.strip()):
+        raise InputError(f"{override!r} is not KEY=VALUE, such as fleet.device_count=100")
+    try:
+        value = parse_toml(f"value = {text}")["value"]
+    except InputError:
+        if text.lstrip().startswith(tuple("[{\"'")):
+            raise InputError(f"the value of {key} is not valid TOML") from None
+        value = text
+    if ".".join(names) in _PATH_KEYS:
+        value = _resolve_path(key, value if isinstance(value, str) else text, Path.cwd())
+    for table_name in table_names:
+        document = document.setdefault(table_name, {})
+        if not isinstance(document, dict):
+            raise InputError(f"{table_name} is not a table, so {key} cannot be set")
+    document[name] = _normalize_document(value, name)
 
 
 def _resolve_telemetry(scenario: Scenario, base_directory: Path) -> Scenario:
