@@ -21,6 +21,7 @@ from enum import IntEnum
 
 from sparsefed.compression.update import Compression
 from sparsefed.protocol.binary import encode_record
+from sparsefed.protocol.serving import Comparison, ServingAssignment
 from sparsefed.protocol.slack import FULL_SEGMENT_BYTES
 from sparsefed.protocol.surges import SurgeCounts
 
@@ -120,6 +121,8 @@ class ShellProgress:
 
     version: int
     partial: PartialDownload | None = None
+    copy_versions: tuple[int, ...] = ()
+    """The earlier versions of which the device holds a copy of the shell."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -163,6 +166,11 @@ class CheckIn:
     """The device's uptime proves that `day` has not ended, so `spent_bytes` holds on any day."""
     model_id: int = DEFAULT_MODEL_ID
     """The model to which the sequence, the transfer number and the versions belong."""
+    serving_version: int | None = None
+    """The published version that forecasts. None without an assignment: the head does."""
+    comparison: Comparison | None = None
+    cannot_compare: bool = False
+    """Accompanies `error_percent` if the trainer cannot compute a `Comparison`."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -173,6 +181,8 @@ class Part:
     a sparse payload with indices relative to the shell. It is added to the shell's lattice, or to
     zeros if `from_version` is 0. The result must have `checksum`; otherwise the device discards the
     download. An `offset` of 0 replaces any partial download of the shell.
+
+    A backward part, whose `to_version` is the lower one, yields a copy and does not move the shell.
     """
 
     shell: int
@@ -272,6 +282,8 @@ class Reply:
     """In the reply to a check-in: the index in `widening.WIDENINGS`."""
     boot_spread_seconds: int = 0
     """A device that is overdue at its boot makes its contact at a random time within these."""
+    serving: ServingAssignment | None = None
+    """In the reply to a check-in, unless it has an `identity`. None: the head forecasts."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,0 +1,41 @@
+"""Which version a device forecasts with, and how it compares a candidate with that version.
+
+A device trains at the head. Where an assignment names an earlier version, the device keeps a copy
+of each shell as the shell moves past it, and gateways route downloads through such versions. Only a
+version that a shell has passed without a copy needs a download of its own: a backward `Part`.
+"""
+
+from dataclasses import dataclass
+
+SERVING_VERSION_CODE = 400
+"""The first `CheckIn.agent_version` that follows assignments."""
+MINIMUM_COMPARED_ROW_COUNT = 6
+
+
+@dataclass(frozen=True, slots=True)
+class ServingAssignment:
+    """The whole desired state. The device holds both versions, and drops its other copies."""
+
+    version: int
+    candidate_version: int | None = None
+    uses_candidate: bool = False
+    """Whether the candidate forecasts instead of `version`."""
+    scores_candidate: bool = False
+    """Whether the device reports a `Comparison`."""
+
+
+@dataclass(frozen=True, slots=True)
+class Comparison:
+    """Both versions of an assignment on the same rows, which arrived after the assignment."""
+
+    version: int
+    candidate_version: int
+    row_count: int
+    error_percent: int
+    """The candidate's root mean square error, in percent of that of `version`."""
+    added_congested_rows: int = 0
+    """Congested rows that only the candidate has left uncovered."""
+    removed_congested_rows: int = 0
+    """Congested rows that only `version` has left uncovered."""
+    added_false_alarms: int = 0
+    removed_false_alarms: int = 0
