@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import errno
 import itertools
+import multiprocessing
 import os
 import random
 import shutil
@@ -177,9 +178,6 @@ def test_batch_is_atomic_if_its_writer_stops_at_any_write(tmp_path, monkeypatch)
     assert results.count(before) > 3 < results.count(after)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=TableUnavailableError, reason="the next frame follows a partly written one"
-)
 def test_snapshot_survives_a_writer_that_is_killed_while_it_saves_records(tmp_path):
     table = load_table(tmp_path)
     expected = table.read_rows(range(4))
@@ -257,17 +255,42 @@ def test_table_gives_no_answer_after_a_failed_writeback(tmp_path, monkeypatch, e
     assert table.read_rows([0]) == [(1, create_value(0))]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="only a start or a checkpoint sums all rows"
-)
-def test_open_table_detects_a_record_that_is_valid_but_old(tmp_path):
+@pytest.mark.parametrize("writer", ["this process", "a forked process", "an earlier process"])
+def test_open_table_detects_a_record_that_is_valid_but_old(tmp_path, writer):
     table = load_table(tmp_path)
     earlier = {name: (tmp_path / name).read_bytes() for name in ("rows", "slots")}
-    apply_writes(table, 2, [(0, 1, create_value(0, 5))])
+    writes = [(0, 1, create_value(0, 5))]
+    if writer == "a forked process":
+        process = multiprocessing.get_context("fork").Process(
+            target=lambda: apply_writes(RecordTable(tmp_path), 2, writes)
+        )
+        process.start()
+        process.join()
+    else:
+        apply_writes(table, 2, writes)
+    if writer == "an earlier process":
+        del table
+        table = RecordTable(tmp_path)
+    assert table.read_rows([0]) == [(2, create_value(0, 5))]
     for name, content in earlier.items():
         (tmp_path / name).write_bytes(content)
-    with pytest.raises(TableDamagedError):
-        table.read_rows([0])
+    for operation in (
+        lambda: table.read_rows([1, 0]),
+        lambda: table.read_summaries(range(4)),
+        lambda: apply_writes(table, 3, [(0, 2, create_value(0))]),
+    ):
+        with pytest.raises(TableDamagedError):
+            operation()
+    assert table.read_outcomes([1003]) == [None]
+
+
+def test_table_whose_disk_has_dropped_all_writes_of_a_batch_is_not_loaded(tmp_path):
+    table = load_table(tmp_path)
+    earlier = {path: path.read_bytes() for path in tmp_path.iterdir()}
+    apply_writes(table, 2, BATCH)
+    for path, content in earlier.items():
+        path.write_bytes(content)
+    assert table.get_position() is None
 
 
 def test_table_with_an_unreadable_header_is_not_loaded(tmp_path, monkeypatch):

@@ -103,6 +103,8 @@ class Node:
         self.blob_directory = data_directory / "blobs"
         self.cache_directory = data_directory / "cache"
         self.table_directory = get_table_directory(self.cache_directory)
+        # The forked processes inherit its shared memory, and open its files themselves.
+        self._table = RecordTable(self.table_directory)
         self.etcd_directory = data_directory / "etcd"
         self.sqlite_path = data_directory / "metadata.sqlite"
         self.membership = MembershipCache(data_directory / "membership.json", cluster_config.nodes)
@@ -120,11 +122,6 @@ class Node:
     def storage_keys(self) -> StorageKeys:
         """The supervisor reads them too."""
         return StorageKeys.from_config(self.cluster_config)
-
-    @cached_property
-    def _table(self) -> RecordTable:
-        """The supervisor does not use it, so each process opens its own."""
-        return RecordTable(self.table_directory)
 
     @property
     def runs_etcd(self) -> bool:

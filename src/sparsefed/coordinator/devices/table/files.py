@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from sparsefed.coordinator.devices.log_format import Position
 from sparsefed.coordinator.devices.table.errors import TableDamagedError, TableUnavailableError
+from sparsefed.coordinator.devices.table.shared_memory import get_table_memory
 from sparsefed.coordinator.devices.table.slots import (
     ROW_BYTES,
     ROW_DTYPE,
@@ -23,6 +24,7 @@ from sparsefed.coordinator.devices.table.slots import (
     StoredRecord,
     compute_row_checksums,
     get_overflow_extent,
+    get_value_checksums,
 )
 
 # It covers the layout, so that a table of another one counts as not loaded.
@@ -149,6 +151,7 @@ class TableFiles:
             directory.mkdir(parents=True, exist_ok=True)
         except OSError as error:
             raise TableUnavailableError(f"cannot create {directory}: {error.strerror}") from error
+        self.memory = get_table_memory(directory)
         self._files: list[TableFile] = []
         self._directory = directory
         self._last_header: tuple[bytes, Header | None] = b"", None
@@ -160,18 +163,19 @@ class TableFiles:
     def clear(self) -> None:
         for file in self._files:  # The header is first.
             file.clear()
+        self.memory.undo_bytes = self.memory.header_revision = 0
 
     def read_header(self) -> Header | None:
-        """Return None if the table is not loaded, or its header is damaged."""
+        """Return None if the table is not loaded, or its header is damaged or old."""
         for _ in range(_HEADER_READ_COUNT):
+            minimum_revision = self.memory.header_revision
             try:
                 data = self.header.read(0, _HEADER_BYTES)
             except TableDamagedError:
                 break
-            if data == self._last_header[0]:
-                return self._last_header[1]
-            if zlib.crc32(data[4:], _CHECKSUM_SEED) == int.from_bytes(data[:4]):
-                self._last_header = data, (header := _HEADER_DECODER.decode(data[5 : 5 + data[4]]))
+            if (
+                header := self._decode_header(data)
+            ) and header.position.revision >= minimum_revision:
                 return header
             if not any(data):
                 break
@@ -183,6 +187,7 @@ class TableFiles:
         data = msgspec.msgpack.encode(header)
         data = (bytes([len(data)]) + data).ljust(_HEADER_BYTES - 4, b"\0")
         self.header.write(0, zlib.crc32(data, _CHECKSUM_SEED).to_bytes(4) + data)
+        self.memory.header_revision = header.position.revision
 
     def read_journal(self, header: Header) -> dict[int, StoredRecord]:
         if header.journal is None:
@@ -190,9 +195,13 @@ class TableFiles:
         return _RECORDS_DECODER.decode(self.journal.read_appended(Contents(), header.journal))
 
     def read_records(self, numbers: Sequence[int]) -> list[StoredRecord]:
-        """The results are not verified."""
+        """The results are not verified, but an old row is replaced by an invalid one."""
         rows = self._rows.read_items(numbers, ROW_BYTES)
-        self._rows.check_writeback()  # A row's checksum shows an old slot, but not an old row.
+        self._rows.check_writeback()
+        if self.memory.is_complete:  # A row's own checksum shows only an old slot.
+            is_old = get_value_checksums(rows) != self.memory.checksums.take(numbers)
+            for index in is_old.nonzero()[0].tolist():
+                rows[index] = bytes(ROW_BYTES)
         slots = self._slots.read_items(numbers, SLOT_BYTES)
         extents = list(map(get_overflow_extent, slots))
         total_size = sum(size for _, size in {extent for extent in extents if extent[1] > 0})
@@ -213,15 +222,30 @@ class TableFiles:
                 self._rows.write(numbers[start] * ROW_BYTES, b"".join(rows[start:stop]))
                 self._slots.write(numbers[start] * SLOT_BYTES, b"".join(slots[start:stop]))
                 start = stop
+        self.memory.checksums[numbers] = get_value_checksums(rows)
 
     def read_rows(self, numbers: range) -> tuple[NDArray[Any], list[int]]:
-        """Return the rows, and the numbers of those whose checksum is wrong."""
+        """Return the rows, and the numbers of those that are damaged or old."""
+        # A copy, because a batch can follow the read while this thread waits for the GIL.
+        checksums = self.memory.checksums[numbers.start : numbers.stop]
+        earlier_checksums = checksums.copy()
         data = self._rows.read(numbers.start * ROW_BYTES, len(numbers) * ROW_BYTES)
         self._rows.check_writeback()
         rows = np.frombuffer(data, ROW_DTYPE)
         all_numbers = np.arange(numbers.start, numbers.start + len(numbers), dtype=np.uint64)
         is_wrong = rows["checksum"] != compute_row_checksums(rows, all_numbers)
+        if self.memory.is_complete:
+            stored = rows["value_checksum"]
+            is_wrong |= (stored != earlier_checksums) & (stored != checksums)
         return rows, all_numbers[is_wrong].tolist()
+
+    def _decode_header(self, data: bytes) -> Header | None:
+        last_data, header = self._last_header
+        if data != last_data:
+            if zlib.crc32(data[4:], _CHECKSUM_SEED) != int.from_bytes(data[:4]):
+                return None
+            self._last_header = data, (header := _HEADER_DECODER.decode(data[5 : 5 + data[4]]))
+        return header
 
     def _open(self, name: str) -> TableFile:
         self._files.append(TableFile(self._directory / name))

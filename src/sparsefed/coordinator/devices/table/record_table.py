@@ -10,7 +10,9 @@ checksum error is damage only if the header has not changed meanwhile; otherwise
 
 **Nothing is synced.** After a power loss or a copy of the disk, pages of different ages can be
 mixed. So the first process that opens the table compares all rows with the header's digest, and
-each row has the checksum of its value. See journal/device-table.md.
+each row has the checksum of its value. From then on, shared memory has that checksum too, which
+shows a write that the disk has dropped. So all processes that write a table must be forked from one
+that has a `RecordTable` for it. See journal/device-table.md.
 """
 
 import contextlib
@@ -37,6 +39,10 @@ from sparsefed.coordinator.devices.table.indexes import (
     OutcomeIndex,
     encode_names,
     encode_outcomes,
+)
+from sparsefed.coordinator.devices.table.shared_memory import (
+    MAXIMUM_RECORD_COUNT,
+    get_table_memory,
 )
 from sparsefed.coordinator.devices.table.slots import (
     ROW_DTYPE,
@@ -72,17 +78,23 @@ class _OpenTable:
     def _register_user(self) -> bool:
         if try_lock(self._users, fcntl.LOCK_EX) and (header := self.files.read_header()):
             try:
-                self._verify_digest(header)
+                self.load_checksums(header)
             except TableDamagedError:
                 self.files.clear()
         return try_lock(self._users, fcntl.LOCK_SH)
 
-    def _verify_digest(self, header: Header) -> None:
-        count = header.record_count
-        chunks = (range(i, min(i + CHUNK_SIZE, count)) for i in range(0, count, CHUNK_SIZE))
-        digest = sum(sum_checksums(self.read_summaries(header, chunk)) for chunk in chunks)
+    def load_checksums(self, header: Header) -> None:
+        """Verify all rows against the digest. No other process may write meanwhile."""
+        memory, digest = self.files.memory, 0
+        memory.is_complete = False
+        for start in range(0, header.record_count, CHUNK_SIZE):
+            stop = min(start + CHUNK_SIZE, header.record_count)
+            rows = self.read_summaries(header, range(start, stop))
+            memory.checksums[start:stop] = rows["value_checksum"]
+            digest += sum_checksums(rows)
         if digest % 2**64 != header.digest:
             raise TableDamagedError("the device table's rows do not match its digest")
+        memory.is_complete = True
 
     def read_records(self, header: Header, numbers: Sequence[int]) -> list[StoredRecord]:
         journal, records = self.files.read_journal(header), self.files.read_records(numbers)
@@ -113,6 +125,7 @@ class RecordTable:
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
+        self._memory = get_table_memory(directory)
         self._table: _OpenTable | None = None
         self._loading: tuple[TableFiles, Header] | None = None
         self._lock = threading.RLock()
@@ -201,7 +214,7 @@ class RecordTable:
                     writes.append((number, position.revision, value, record[1]))
                     earlier_names.append(earlier_value[NAME_HASHES])
                     continue
-            elif number == count and not expected:
+            elif number == count < MAXIMUM_RECORD_COUNT and not expected:
                 count += 1
                 writes.append((number, position.revision, value, b""))
                 earlier_names.append(b"")
@@ -274,6 +287,7 @@ class RecordTable:
         files, header = self._get_loading()
         data = encode_outcomes({key: Outcome(0, numbers) for key, numbers in outcomes.items()})
         contents = files.outcomes[0].append(Contents(), data)
+        self._memory.is_complete = True
         files.write_header(replace(header, position=position, outcomes=contents))
         self._loading = None
 
@@ -284,6 +298,8 @@ class RecordTable:
 
     def _begin_write(self) -> tuple[TableFiles, Header]:
         table, header = self._open_loaded()
+        if not self._memory.is_complete:  # A reader outside the node had opened the table first.
+            table.load_checksums(header)
         if header.journal is not None:
             records = table.files.read_journal(header)
             replaced = dict(zip(records, table.files.read_records(list(records)), strict=True))
@@ -343,7 +359,7 @@ def _copy_journal(
     records: Mapping[int, StoredRecord],
     replaced: Mapping[int, StoredRecord],
 ) -> Header:
-    save_for_snapshots(files.undo, replaced)
+    save_for_snapshots(files, replaced)
     files.write_records(records)
     files.write_header(header := replace(header, journal=None))
     return header

@@ -98,6 +98,10 @@ def join_rows(records: Sequence[StoredRecord]) -> NDArray[Any]:
     return np.frombuffer(b"".join([record[0] for record in records]), ROW_DTYPE)
 
 
+def get_value_checksums(rows: Sequence[bytes]) -> NDArray[np.uint32]:
+    return np.frombuffer(b"".join(rows), ROW_DTYPE)["value_checksum"]
+
+
 def sum_checksums(rows: NDArray[Any]) -> int:
     return int(rows["checksum"].sum())
 

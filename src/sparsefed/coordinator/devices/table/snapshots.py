@@ -46,20 +46,24 @@ def wait_for_lock(take_lock: Callable[[], bool]) -> None:
         time.sleep(_LOCK_RETRY_SECONDS)
 
 
-def save_for_snapshots(undo: TableFile, records: Mapping[int, StoredRecord]) -> None:
+def save_for_snapshots(files: TableFiles, records: Mapping[int, StoredRecord]) -> None:
     """Call it after the header has committed the batch that replaces `records`.
 
     A snapshot of an earlier header has taken its lock by then.
     """
+    undo, memory = files.undo, files.memory
     if try_lock(undo, fcntl.LOCK_EX):
         try:
+            memory.undo_bytes = 0
             if undo.get_size():
                 undo.clear()
         finally:
             fcntl.flock(undo.descriptor, fcntl.LOCK_UN)
-    elif (size := undo.get_size()) < _MAXIMUM_UNDO_BYTES:
+    elif (size := memory.undo_bytes) < _MAXIMUM_UNDO_BYTES:
         data = msgspec.msgpack.encode(records)
         undo.write(size, _FRAME_SIZE.pack(len(data)) + data)
+        # If the writer is killed before this, the next one overwrites the partial frame.
+        memory.undo_bytes = size + _FRAME_SIZE.size + len(data)
 
 
 class TableSnapshot:
@@ -102,16 +106,15 @@ class TableSnapshot:
             yield Rows(list(numbers), list(revisions), list(values))
 
     def _read_undo_file(self, first_number: int) -> None:
-        undo, offset = self._files.undo, 0
-        data = undo.read(self._undo_offset, max(undo.get_size() - self._undo_offset, 0))
+        size, offset = max(self._files.memory.undo_bytes - self._undo_offset, 0), 0
+        data = self._files.undo.read(self._undo_offset, size)
         while offset + _FRAME_SIZE.size <= len(data):
             start = offset + _FRAME_SIZE.size
-            if (stop := start + _FRAME_SIZE.unpack_from(data, offset)[0]) > len(data):
-                break
+            stop = start + _FRAME_SIZE.unpack_from(data, offset)[0]
             try:
                 records = msgspec.msgpack.decode(data[start:stop], type=dict[int, StoredRecord])
             except msgspec.DecodeError:
-                raise TableUnavailableError("a killed writer has ended the snapshot") from None
+                raise TableUnavailableError("the snapshot's undo file is damaged") from None
             for number, record in records.items():
                 kept_revision, _ = self._earlier_records.get(number, (0, None))
                 revision = self._get_revision(number, record)
@@ -134,7 +137,7 @@ class TableSnapshot:
         try:
             yield
         except TableDamagedError as error:
-            header, undo_bytes = self._files.read_header(), self._files.undo.get_size()
+            header, undo_bytes = self._files.read_header(), self._files.memory.undo_bytes
             is_replaced = header is None or header.load_id != self._header.load_id
             if is_replaced or undo_bytes >= _MAXIMUM_UNDO_BYTES:
                 raise TableUnavailableError(
