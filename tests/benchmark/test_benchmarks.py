@@ -1,4 +1,6 @@
 import json
+import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -11,6 +13,7 @@ from msgspec.structs import replace
 
 from sparsefed.benchmark import paced_fleet, storm
 from sparsefed.benchmark.fleet import ReplayFleet, start_cluster
+from sparsefed.benchmark.fleet_report import read_result, write_result
 from sparsefed.benchmark.load import LoadGenerator, LoadOptions
 from sparsefed.benchmark.round import RoundBenchmark, RoundOptions
 from sparsefed.benchmark.updates import UpdateSpec, generate_update
@@ -164,6 +167,38 @@ def test_fleet_publishes_verified_versions_on_the_real_clock(capsys):
     expected = pytest.approx(cpu_seconds / result["contact_count"], rel=0.01)
     assert result["cpu_seconds_per_contact"] == expected
     assert result["egress_bytes_per_contact"] > result["downlink_bytes"] / result["contact_count"]
+
+
+def test_shards_of_a_fleet_have_one_report_that_needs_every_update(capsys, tmp_path):
+    options = "--device-count 300 --duration-seconds 6 --contacts-per-second 30 --shard-count 2"
+    options += " --training-share 0.5 --storm-share 0.1 --fault external --process-count 1"
+    paths = [tmp_path / "first", tmp_path / "second"]
+    with start_cluster(1, 162_500, 1, is_simulated=False) as cluster:
+        command = [sys.executable, "-m", "sparsefed", "bench", "fleet", *options.split()]
+        command += ["--attach", cluster.config.directory]
+        shards = [
+            subprocess.Popen([*command, "--shard-index", str(index), "--output", path])
+            for index, path in enumerate(paths)
+        ]
+        assert [shard.wait() for shard in shards] == [0, 0]
+    first, second = map(read_result, paths)
+
+    def merge_results():
+        main(["bench", "merge", *map(str, paths), "--json", f"--fault-time={first.start_time + 2}"])
+        return json.loads(capsys.readouterr().out)
+
+    report = merge_results()
+    assert report["is_correct"]
+    assert report["contact_count"] == len(first.contacts) + len(second.contacts)
+    assert report["fault_request_count"] > 0
+    assert "storm_update_share" in report
+
+    last_update = np.flatnonzero(second.contacts["acknowledged_shell_count"])[-1]
+    write_result(paths[1], replace(second, contacts=np.delete(second.contacts, last_update)))
+    assert not merge_results()["is_correct"]
+    for arguments, message in ((paths[0], "each of 2 shards"), (__file__, "is not a result")):
+        assert main(["bench", "merge", str(arguments)]) == 1
+        assert message in capsys.readouterr().err
 
 
 def test_fleet_is_correct_while_its_leader_is_paused(capsys, monkeypatch):

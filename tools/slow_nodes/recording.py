@@ -63,7 +63,7 @@ class MixedFleet(FleetBenchmark):
             faults = executor.submit(inject_faults, schedule)
             contacts = self._run_traffic(traffic, plan.end_time)
         fleet.publish_staged_updates()
-        versions = fleet.client.list_versions(self._first_version + 1)
+        versions = fleet.client.list_versions(traffic.first_version + 1)
         counts = [0] * round_count
         reasons: list[Counter[str]] = [Counter() for _ in range(round_count)]
         for contact in contacts:

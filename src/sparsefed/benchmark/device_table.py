@@ -1,5 +1,6 @@
 """The states of replayed devices as rows of an array, so that 10,000,000 take under 1 GB."""
 
+import time
 from typing import Any
 
 import numpy as np
@@ -14,6 +15,7 @@ from sparsefed.operations.enrollment import EnrollmentRequest, InventoryRow
 from sparsefed.protocol.messages import Identity, PartialDownload, ShellProgress
 from sparsefed.protocol.tiers import TIERS, get_shell_count
 
+_POLL_SECONDS = 0.5
 _SHELL_COUNT = 3
 _SECRET_BYTES = 36
 _STATE_DTYPE = np.dtype(
@@ -39,31 +41,35 @@ class DeviceTable:
     """Device `i` has the number `i`, the tier `TIERS[i % 3]` and the rank `i // 3`."""
 
     def __init__(self, manifest: Manifest, device_count: int) -> None:
-        self.enrolled_count = 0
+        self.device_count = device_count
         self._shell_counts = np.array([get_shell_count(tier, manifest) for tier in TIERS])
         self._secrets = np.zeros(device_count, DEVICE_DTYPE["secret"])
         # The kernel allocates a page only once one of its devices has a contact.
         self._states = np.zeros(device_count, _STATE_DTYPE)
 
-    def enroll_devices(self, client: OperatorClient, site_indices: Numbers) -> None:
-        """Enroll the next devices, one for each of `site_indices`."""
+    def request_secrets(
+        self, client: OperatorClient, numbers: Numbers, site_indices: Numbers, enrolls: bool
+    ) -> None:
+        """Enroll the devices, or else wait until another shard has. `site_indices` has all."""
         batch_size = client.read_enrollment_limit()
-        for start in range(0, len(site_indices), batch_size):
-            sites = site_indices[start : start + batch_size].tolist()
-            numbers = range(self.enrolled_count, self.enrolled_count + len(sites))
+        for start in range(0, len(numbers), batch_size):
+            batch = numbers[start : start + batch_size]
             rows = [
                 InventoryRow(get_device_id(number), get_site_name(site), TIERS[number % len(TIERS)])
-                for number, site in zip(numbers, sites, strict=True)
+                for number, site in zip(batch.tolist(), site_indices[batch].tolist(), strict=True)
             ]
-            secrets = client.send_enrollment(EnrollmentRequest(rows)).secrets
+            if enrolls:
+                secrets = client.send_enrollment(EnrollmentRequest(rows)).secrets
+            else:
+                while client.read_credentials(rows[-1:]) is None:
+                    time.sleep(_POLL_SECONDS)
+                request = EnrollmentRequest(rows, is_dry_run=True, reads_secrets=True)
+                secrets = client.send_enrollment(request).secrets
             issued = [secrets[row.device_id] for row in rows]
-            if [item.device_number for item in issued] != list(numbers):
+            if [item.device_number for item in issued] != batch.tolist():
                 raise InputError("another program enrolls devices in the benchmark's cluster")
             content = b"".join(item.secret for item in issued)
-            self._secrets[numbers.start : numbers.stop] = np.frombuffer(
-                content, self._secrets.dtype
-            )
-            self.enrolled_count = numbers.stop
+            self._secrets[batch] = np.frombuffer(content, self._secrets.dtype)
 
     def read_rows(self, numbers: Numbers, versions: Numbers, checksums: Numbers) -> Rows:
         """A device without an earlier contact starts at `versions[i]`.

@@ -26,6 +26,7 @@ from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings, get_default_daily_bytes
 from sparsefed.cluster.config.cluster_config import ClusterConfig, create_operator_client
 from sparsefed.compression.codec import add_payload
+from sparsefed.coordinator.models.records import VersionRecord
 from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
@@ -61,6 +62,17 @@ def start_cluster(
             node.python = python
         with cluster:
             yield cluster
+
+
+def is_sum_recorded(
+    record: VersionRecord, bounds: Sequence[int], total: NDArray[np.int64], shell_counts: list[int]
+) -> bool:
+    """Return whether updates with `shell_counts` and the sum `total` went into the version."""
+    digests = [
+        xxhash.xxh3_128_digest(total[start:stop].data) for start, stop in itertools.pairwise(bounds)
+    ]
+    counts = [sum(count > shell for count in shell_counts) for shell in range(len(digests))]
+    return (record.sum_digests, record.update_counts) == (digests, counts)
 
 
 class ReplayFleet:
@@ -157,18 +169,9 @@ class ReplayFleet:
         """Return whether exactly the updates `specs` went into `version`."""
         bounds = self.manifest.shell_bounds
         total = load.compute_reference_sum(specs, bounds[-1])
-        return self.verify_sum(version, total, [bounds.index(spec.size) for spec in specs])
-
-    def verify_sum(self, version: int, total: NDArray[np.int64], shell_counts: list[int]) -> bool:
-        """Return whether updates with `shell_counts` and the sum `total` went into `version`."""
-        bounds = self.manifest.shell_bounds
-        digests = [
-            xxhash.xxh3_128_digest(total[start:stop].data)
-            for start, stop in itertools.pairwise(bounds)
-        ]
-        counts = [sum(count > shell for count in shell_counts) for shell in range(len(digests))]
+        shell_counts = [bounds.index(spec.size) for spec in specs]
         return any(
-            (record.version, record.sum_digests, record.update_counts) == (version, digests, counts)
+            record.version == version and is_sum_recorded(record, bounds, total, shell_counts)
             for record in self.client.list_versions(version)
         )
 

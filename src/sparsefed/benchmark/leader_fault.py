@@ -2,6 +2,7 @@
 
 import asyncio
 import sys
+import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -14,10 +15,12 @@ from sparsefed.benchmark.device_table import Rows
 from sparsefed.benchmark.resources import ResourceMonitor
 from sparsefed.cluster.etcd.members import transfer_leadership
 from sparsefed.cluster.node.runtime import Node
+from sparsefed.coordinator.models.records import VersionRecord
 from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.errors import InputError
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.operations.client import OperatorClient
+from sparsefed.operations.connection import ClusterUnavailableError
 from sparsefed.storage.metadata import MetadataUnavailableError
 
 FaultKind = Literal["kill-leader", "pause-leader"]
@@ -78,18 +81,8 @@ class LeaderFault:
         future.result()
 
     def summarize_fault(self, contacts: Rows) -> dict[str, float | None]:
-        # A device that has given up got no reply in all of its contact.
-        has_reply = contacts["check_in_seconds"] > 0
-        check_ins = np.where(has_reply, contacts["check_in_seconds"], contacts["contact_seconds"])
-        ages = np.append(contacts["start_time"], contacts["upload_time"]) - self._fault_time
-        seconds = np.append(check_ins, contacts["acknowledgement_seconds"])
-        seconds = seconds[(ages >= 0) & (ages < _WINDOW_SECONDS)]
-        return {
-            "fault_request_count": len(seconds),
-            "fault_p50_seconds": float(np.median(seconds)) if len(seconds) else None,
-            "fault_p99_seconds": float(np.percentile(seconds, 99)) if len(seconds) else None,
-            "fault_publication_delay_seconds": self._delay_seconds,
-        }
+        latencies = summarize_fault_latencies(contacts, self._fault_time)
+        return latencies | {"fault_publication_delay_seconds": self._delay_seconds}
 
     def _run_fault(self, schedule: Schedule, slot: int) -> None:
         round_seconds, deadline = schedule.plan.round_seconds, schedule.get_slot_start(slot + 1)
@@ -115,6 +108,48 @@ class LeaderFault:
                     node.resume()
 
 
+def summarize_fault_latencies(contacts: Rows, fault_time: float) -> dict[str, float | None]:
+    # A device that has given up got no reply in all of its contact.
+    has_reply = contacts["check_in_seconds"] > 0
+    check_ins = np.where(has_reply, contacts["check_in_seconds"], contacts["contact_seconds"])
+    ages = np.append(contacts["start_time"], contacts["upload_time"]) - fault_time
+    seconds = np.append(check_ins, contacts["acknowledgement_seconds"])
+    seconds = seconds[(ages >= 0) & (ages < _WINDOW_SECONDS)]
+    return {
+        "fault_request_count": len(seconds),
+        "fault_p50_seconds": float(np.median(seconds)) if len(seconds) else None,
+        "fault_p99_seconds": float(np.percentile(seconds, 99)) if len(seconds) else None,
+    }
+
+
+def is_version_of_round(record: VersionRecord, deadline: float, round_seconds: float) -> bool:
+    """Return whether the round that ends at `deadline`, or a later one, has published it."""
+    # No cohort is complete before the middle of its round.
+    return record.time > deadline - round_seconds * 0.6
+
+
+@contextmanager
+def observe_publications(client: OperatorClient, first_version: int) -> Iterator[dict[int, float]]:
+    """Yield a dictionary that gets the Unix time at which each version appears."""
+    times: dict[int, float] = {}
+    is_stopped = threading.Event()
+
+    def poll_versions() -> None:
+        while not is_stopped.wait(2 * _POLL_SECONDS):
+            path = f"/v1/versions/{first_version + len(times)}"
+            with suppress(ClusterUnavailableError):
+                for record in client.request("GET", path, None, list[VersionRecord], 1.0):
+                    times[record.version] = time.time()
+
+    with client, ThreadPoolExecutor(1) as executor:
+        future = executor.submit(poll_versions)
+        try:
+            yield times
+        finally:
+            is_stopped.set()
+        future.result()
+
+
 def _measure_publication_delay(
     client: OperatorClient, deadline: float, round_seconds: float
 ) -> float | None:
@@ -123,8 +158,7 @@ def _measure_publication_delay(
     first_version = 0
     while time.time() < deadline + 2 * round_seconds + _WINDOW_SECONDS:
         for record in client.list_versions(first_version):
-            # No cohort is complete before the middle of its round.
-            if record.time > deadline - round_seconds * 0.6:
+            if is_version_of_round(record, deadline, round_seconds):
                 return time.time() - deadline
             first_version = record.version + 1
         time.sleep(_POLL_SECONDS)

@@ -1,41 +1,40 @@
-"""A fleet on the planner's schedule and the real clock, with updates from real training."""
+"""A fleet on the planner's schedule and the real clock, with updates from real training.
+
+Shards on several hosts each replay a share of the devices, and communicate only through the
+cluster. Shard 0 prepares it and enrolls the fleet, except for one last device of each other shard.
+Those enroll theirs in turn when they are ready, and then wait for shard 0 to start the rounds.
+"""
 
 import math
 import sys
 import time
-from collections import Counter
-from contextlib import nullcontext
+from contextlib import ExitStack, nullcontext
 from dataclasses import dataclass
-from functools import partial
 from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from sparsefed.benchmark.client import ContactResult
-from sparsefed.benchmark.contacts import (
-    ARRIVAL_DTYPE,
-    CONTACT_DTYPE,
-    select_payload,
-    summarize_contacts,
-)
+from sparsefed.benchmark.contacts import ARRIVAL_DTYPE, CONTACT_DTYPE, summarize_contacts
 from sparsefed.benchmark.device_table import DeviceTable, Numbers, Rows
 from sparsefed.benchmark.fleet import ReplayFleet
-from sparsefed.benchmark.leader_fault import LeaderFault
+from sparsefed.benchmark.fleet_report import ShardResult
+from sparsefed.benchmark.leader_fault import LeaderFault, observe_publications
 from sparsefed.benchmark.load import LoadGenerator
 from sparsefed.benchmark.resources import ResourceMonitor
 from sparsefed.benchmark.sites import Sites
 from sparsefed.benchmark.storm import Storm
 from sparsefed.benchmark.traffic import Traffic
-from sparsefed.benchmark.trained_updates import sum_payloads
 from sparsefed.budget.plan import Plan
 from sparsefed.budget.planner import create_plan
-from sparsefed.budget.settings import MAXIMUM_DAILY_BYTES, Settings
+from sparsefed.budget.settings import MAXIMUM_DAILY_BYTES, Settings, get_default_daily_bytes
 from sparsefed.coordinator.models.records import Epoch
 from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.errors import InputError
 from sparsefed.operations.cluster_status import ClusterStatus
-from sparsefed.protocol.messages import Identity, Reason
+from sparsefed.protocol.messages import Identity
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.units import SECONDS_PER_DAY
 
@@ -47,8 +46,9 @@ _MAXIMUM_HISTORY_ROUND_COUNT = 300
 _MAXIMUM_ROUND_SECONDS = 20.0
 _MINIMUM_ROUND_SECONDS = 2.0
 _MINIMUM_ROUND_COUNT = 3
-_MAXIMUM_SHED_SHARE = 0.02
-_BUDGET_REASONS = (Reason.CATCHING_UP, Reason.OVER_BUDGET)
+_POLL_SECONDS = 0.2
+# In this time, the other shards read the versions and the status.
+_START_DELAY_SECONDS = 2.0
 _VERIFIED_DOWNLOAD_COUNT = 8
 # Only these are sent, because nodes of an earlier release refuse the fields that they do not know.
 _SETTING_NAMES = ("daily_bytes", "round_seconds", "cohort_size", "quorum", "paused")
@@ -71,8 +71,20 @@ class FleetOptions:
     """The share of `contacts_per_second` that trains. The other contacts only download."""
     storm_share: float | None = None
     """The share of the devices that is without power at first, and then boots at once."""
+    shard_index: int = 0
+    shard_count: int = 1
+    has_external_fault: bool = False
 
     def __post_init__(self) -> None:
+        if not 0 <= self.shard_index < self.shard_count:
+            raise InputError(
+                f"expected 0 <= shard_index {self.shard_index} < shard_count {self.shard_count}"
+            )
+        if (
+            self.shard_count > 1
+            and self.device_count < 2 * _HISTORY_DEVICE_COUNT * self.shard_count
+        ):
+            raise InputError(f"each shard needs at least {2 * _HISTORY_DEVICE_COUNT} devices")
         if not 0 < self.training_share <= 1:
             raise InputError(
                 f"training_share {self.training_share:g} must be above 0 and at most 1"
@@ -103,13 +115,14 @@ class FleetBenchmark:
         self._monitor = monitor
         self._sites = Sites(options.device_count, np.random.default_rng(0))
         self._table = DeviceTable(fleet.manifest, options.device_count)
+        numbers = np.arange(options.device_count, dtype=np.int32)
+        self._own_numbers = numbers[self._is_own(numbers)]
         self._settings = self._choose_settings()
         self._plan = self._create_plan(self._settings)
         self._storm_numbers = None
         if options.storm_share is not None:
-            self._storm_numbers = self._sites.select_region(
-                options.storm_share, _HISTORY_DEVICE_COUNT
-            )
+            region = self._sites.select_region(options.storm_share, _HISTORY_DEVICE_COUNT)
+            self._storm_numbers = region[self._is_own(region)]
             if (
                 not len(self._storm_numbers)
                 or options.duration_seconds < 2 * self._plan.round_seconds
@@ -126,65 +139,85 @@ class FleetBenchmark:
         )
         self._samples: list[ContactResult] = []
 
-    def run_rounds(self, fault: LeaderFault | None = None) -> dict[str, Any]:
-        """Measure the whole rounds that fit the duration, or else the start of one round."""
-        self._publish_history()
+    def run_rounds(self, fault: LeaderFault | None = None) -> tuple[ShardResult, dict[str, Any]]:
+        """Measure the whole rounds that fit the duration, or else the start of one round.
+
+        Also return the figures of the nodes, which are None if they run on other machines.
+        """
+        fleet, options = self._fleet, self._options
+        if options.shard_index == 0:
+            self._publish_history()
         if fault:
             fault.move_etcd_leadership()
         traffic, start_status = self._start_traffic()
-        schedule = traffic.schedule
-        round_seconds, duration_seconds = self._plan.round_seconds, self._options.duration_seconds
+        schedule, first_version = traffic.schedule, traffic.first_version
+        round_seconds, duration_seconds = self._plan.round_seconds, options.duration_seconds
         round_count = math.floor(duration_seconds / round_seconds + 1e-6)
         storm = self._create_storm(traffic, round_count)
         start_time, start_cpu_seconds = time.time(), self._monitor.sample_processes()
+        print(f"the rounds of {round_seconds:g} s began at {schedule.origin}", file=sys.stderr)
         end_time = schedule.origin + (round_count * round_seconds or duration_seconds)
-        with self._monitor.track_peak_pss():
+        with ExitStack() as stack:
+            stack.enter_context(self._monitor.track_peak_pss())
+            publication_times: dict[int, float] = {}
+            if options.has_external_fault:
+                client = fleet.client.create_copy(options.shard_index)
+                observer = observe_publications(client, first_version + 1)
+                publication_times = stack.enter_context(observer)
             with fault.inject_fault(schedule, round_count) if fault else nullcontext():
                 contacts = self._run_traffic(traffic, end_time, storm)
-            self._fleet.wait_until_open()
+            fleet.wait_until_open()
         cpu_seconds = self._monitor.measure_cpu_seconds(start_cpu_seconds)
-        seconds, total_cpu_seconds = time.time() - start_time, sum(cpu_seconds.values())
-        status = self._fleet.client.get_status()
-        is_acknowledged = contacts["acknowledged_shell_count"] > 0
-        if not (update_count := int(is_acknowledged.sum())):
-            raise InputError(
-                f"no update was acknowledged in duration_seconds {duration_seconds:g}; "
-                f"a round takes {round_seconds:g} s"
-            )
-        reasons = Counter(contacts["reason"][~is_acknowledged].tolist())
-        shed_share = self._measure_shed_share(contacts)
+        seconds = time.time() - start_time
+        node_figures = self._summarize_usage(cpu_seconds, contacts, seconds)
+        node_figures |= fault.summarize_fault(contacts) if fault else {}
+        status = fleet.client.get_status()
+        if options.shard_count > 1:
+            time.sleep(round_seconds)  # Other shards finish their contacts in unchanged rounds.
+        fleet.publish_staged_updates()
+        for name in ("start_time", "upload_time"):
+            contacts[name][contacts[name] > 0] += time.time() - time.monotonic()
+        step = len(self._samples) // _VERIFIED_DOWNLOAD_COUNT + 1
+        result = ShardResult(
+            shard_index=options.shard_index,
+            shard_count=options.shard_count,
+            start_time=schedule.origin,
+            round_seconds=round_seconds,
+            measured_seconds=seconds,
+            version_count=status.version - first_version,
+            background_work=_check_background_work(start_status, status),
+            contacts=contacts,
+            payloads=self._payloads,
+            shell_bounds=list(fleet.manifest.shell_bounds),
+            versions=fleet.client.list_versions(first_version + 1),
+            are_downloads_correct=all(map(fleet.verify_download, self._samples[::step])),
+            publication_times=publication_times,
+            storm=storm.get_result() if storm else None,
+        )
+        return result, node_figures
+
+    def _summarize_usage(
+        self, cpu_seconds: dict[str, float], contacts: Rows, seconds: float
+    ) -> dict[str, Any]:
+        total_seconds = sum(cpu_seconds.values())
+        update_count = int(np.count_nonzero(contacts["acknowledged_shell_count"]))
         usage = {
-            "coordinator_cores": total_cpu_seconds / seconds,
-            "cpu_seconds_per_contact": total_cpu_seconds / len(contacts),
-            "cpu_seconds_per_update": total_cpu_seconds / update_count,
+            "coordinator_cores": total_seconds / seconds,
+            "cpu_seconds_per_contact": total_seconds / max(len(contacts), 1),
+            "cpu_seconds_per_update": total_seconds / max(update_count, 1),
             "cpu_seconds_by_role": cpu_seconds,
             "node_peak_pss_bytes": self._monitor.node_peak_pss_bytes,
         }
-        return {
-            "start_time": schedule.origin,
-            "measured_seconds": seconds,
-            "round_seconds": round_seconds,
-            "version_count": status.version - self._first_version,
-            **_check_background_work(start_status, status),
-            "contact_count": len(contacts),
-            "update_count": update_count,
-            "contacts_per_second": len(contacts) / seconds,
-            "egress_bytes_per_contact": float(contacts["egress_bytes"].mean()),
-            **(usage if cpu_seconds else dict.fromkeys(usage)),  # The nodes may be remote.
-            **summarize_contacts(contacts),
-            **(fault.summarize_fault(contacts) if fault else {}),
-            **(storm.summarize_recovery() if storm else {}),
-            "unacknowledged_counts": {Reason(key).name.lower(): n for key, n in reasons.items()},
-            "shed_share": shed_share,
-            "is_correct": (is_correct := self._verify_results(contacts[is_acknowledged])),
-            "verified": is_correct and shed_share <= _MAXIMUM_SHED_SHARE,
-        }
+        return usage if cpu_seconds else dict.fromkeys(usage)
 
-    def _measure_shed_share(self, contacts: Rows) -> float:
-        is_prompt = contacts["check_in_seconds"] < self._plan.round_seconds / 2
-        is_served = (contacts["reason"] == Reason.NOT_SELECTED) & is_prompt & contacts["is_current"]
-        is_served |= np.isin(contacts["reason"], _BUDGET_REASONS)
-        return float(np.mean(~is_served & (contacts["acknowledged_shell_count"] == 0)))
+    def _is_own(self, numbers: Numbers) -> NDArray[np.bool_]:
+        """Shard 0 holds the state of the devices that have published the history."""
+        options = self._options
+        shard_indices = numbers // len(TIERS) % options.shard_count
+        is_own: NDArray[np.bool_] = (
+            shard_indices * (numbers >= _HISTORY_DEVICE_COUNT) == options.shard_index
+        )
+        return is_own
 
     def _create_plan(self, settings: Settings) -> Plan:
         indices = range(self._options.device_count)
@@ -193,12 +226,15 @@ class FleetBenchmark:
 
     def _choose_settings(self) -> Settings:
         """At another pace than the planner's, the budget scales so that a contact is the same."""
-        options, settings = self._options, self._fleet.client.get_status().settings
+        options = self._options
+        if options.shard_count == 1:
+            settings = self._fleet.client.get_status().settings
+        else:  # Shard 0 may have changed the cluster's already.
+            parameter_count = self._fleet.manifest.parameter_count
+            settings = Settings(daily_bytes=get_default_daily_bytes(parameter_count))
         # Nodes of another release must accept the updates that this one has trained.
         norm_bound = self._create_plan(settings).recipe.norm_bound
-        recipe = replace(
-            self._fleet.read_default_recipe(), initial_move_boost=0.0, norm_bound=norm_bound
-        )
+        recipe = replace(settings.get_recipe(), initial_move_boost=0.0, norm_bound=norm_bound)
         settings = replace(settings, recipe=recipe)
         plan = self._create_plan(settings)
         if (rate := options.contacts_per_second) is None:
@@ -230,7 +266,7 @@ class FleetBenchmark:
         status = fleet.client.get_status()
         if status.is_simulated or status.version or status.device_count:
             raise InputError("the benchmark needs a new cluster on the real clock")
-        self._table.enroll_devices(fleet.client, self._sites.indices[:_HISTORY_DEVICE_COUNT])
+        self._request_secrets(np.arange(min(_HISTORY_DEVICE_COUNT, self._options.device_count)))
         share = (
             self._options.training_share
             if self._options.contacts_per_second
@@ -249,7 +285,7 @@ class FleetBenchmark:
         )
         while True:
             self._run_history_rounds(min(period + 2, _MAXIMUM_HISTORY_VERSION_COUNT))
-            self._first_version = fleet.publish_staged_updates()
+            fleet.publish_staged_updates()
             control = fleet.client.update_settings(paused=True, round_seconds=SECONDS_PER_DAY - 1)
             # If the leader has taken some of them for absent, it would plan for the others only.
             if control.participant_counts is None:
@@ -258,7 +294,7 @@ class FleetBenchmark:
 
     def _run_history_rounds(self, last_version: float) -> None:
         fleet, schedule = self._fleet, self._fleet.read_schedule()
-        numbers = np.arange(self._table.enrolled_count)
+        numbers = np.arange(min(_HISTORY_DEVICE_COUNT, self._options.device_count))
         for _ in range(_MAXIMUM_HISTORY_ROUND_COUNT):
             status = fleet.client.get_status()
             if status.version >= last_version and status.participant_count is None:
@@ -272,23 +308,47 @@ class FleetBenchmark:
             self._table.write_rows(self._load.collect_arrivals(waits=True).devices)
         raise TimeoutError(f"the machine is too slow for rounds of {_HISTORY_ROUND_SECONDS:g} s")
 
+    def _request_secrets(self, numbers: Numbers, enrolls: bool = True) -> None:
+        self._table.request_secrets(self._fleet.client, numbers, self._sites.indices, enrolls)
+
+    def _enroll_fleet(self) -> None:
+        """Return once all shards have the secrets of their devices."""
+        options, own_numbers = self._options, self._own_numbers
+        numbers = np.arange(options.device_count, dtype=np.int32)
+        # The last device that shard 0 enrolls, and then the one of each other shard.
+        last_numbers = numbers[-options.shard_count :]
+        if options.shard_index == 0:
+            time.sleep(2 * _HISTORY_ROUND_SECONDS)  # The last short round keeps its deadline.
+            self._request_secrets(numbers[_HISTORY_DEVICE_COUNT : last_numbers[0] + 1])
+        else:
+            earlier_numbers = own_numbers[own_numbers < last_numbers[0]]
+            self._request_secrets(earlier_numbers, enrolls=False)
+            self._request_secrets(last_numbers[[options.shard_index - 1]], enrolls=False)
+            self._request_secrets(last_numbers[[options.shard_index]])
+        if options.shard_count > 1:
+            self._request_secrets(last_numbers, enrolls=False)
+
     def _start_traffic(self) -> tuple[Traffic, ClusterStatus]:
         """Enroll the fleet and start its rounds. Return their traffic, and the status before."""
-        client, table, options = self._fleet.client, self._table, self._options
-        time.sleep(2 * _HISTORY_ROUND_SECONDS)  # The last short round keeps its deadline.
-        start_time = time.monotonic()
-        table.enroll_devices(client, self._sites.indices[table.enrolled_count :])
+        client, options, start_time = self._fleet.client, self._options, time.monotonic()
+        self._enroll_fleet()
         seconds = time.monotonic() - start_time
-        print(f"enrolled {table.enrolled_count} devices in {seconds:.0f} s", file=sys.stderr)
+        print(f"enrolled {options.device_count} devices in {seconds:.0f} s", file=sys.stderr)
         checksums, status = self._read_checksums(), client.get_status()
         download_count = None
         if options.contacts_per_second is not None:
             rate = (1 - options.training_share) * options.contacts_per_second
-            download_count = round(rate * self._plan.round_seconds)
-        fields = {name: getattr(self._settings, name) for name in _SETTING_NAMES}
-        control = client.update_settings(**fields, recipe=self._select_recipe_values())
+            download_count = round(rate * self._plan.round_seconds / options.shard_count)
+        if options.shard_index == 0:
+            time.sleep(_START_DELAY_SECONDS if options.shard_count > 1 else 0)
+            fields = {name: getattr(self._settings, name) for name in _SETTING_NAMES}
+            control = client.update_settings(**fields, recipe=self._select_recipe_values())
+        else:
+            while (control := client.update_settings()).settings.paused:
+                time.sleep(_POLL_SECONDS)
         schedule = Schedule(control.plan, control.schedule_origin)
-        return Traffic(table, self._sites, schedule, checksums, download_count), status
+        arguments = self._table, self._sites, schedule, checksums, download_count
+        return Traffic(*arguments, self._own_numbers, options.shard_count), status
 
     def _select_recipe_values(self) -> dict[str, Any]:
         return {name: getattr(self._settings.get_recipe(), name) for name in _RECIPE_NAMES}
@@ -325,21 +385,6 @@ class FleetBenchmark:
             self._load.start_arrivals(arrivals[arrivals["time"] < end_time])
         collect_contacts(end_time, waits_for_all=True)
         return np.concatenate([np.zeros(0, CONTACT_DTYPE), *batches])
-
-    def _verify_results(self, acknowledged: Rows) -> bool:
-        """Return whether every version has exactly its updates, and sampled downloads are right."""
-        fleet = self._fleet
-        versions = range(self._first_version, fleet.publish_staged_updates())
-        is_verified = bool(np.isin(acknowledged["base_version"], versions).all())
-        for version in versions:
-            rows = acknowledged[acknowledged["base_version"] == version]
-            indices = (rows["number"] + rows["sequence"]).tolist()
-            shell_counts = rows["acknowledged_shell_count"].tolist()
-            payloads = Counter(map(partial(select_payload, self._payloads), indices, shell_counts))
-            total = sum_payloads(payloads, fleet.manifest.parameter_count)
-            is_verified &= fleet.verify_sum(version + 1, total, shell_counts)
-        step = len(self._samples) // _VERIFIED_DOWNLOAD_COUNT + 1
-        return is_verified and all(map(fleet.verify_download, self._samples[::step]))
 
 
 def _check_background_work(start: ClusterStatus, end: ClusterStatus) -> dict[str, bool | None]:

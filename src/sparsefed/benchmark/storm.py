@@ -1,8 +1,11 @@
 """A region of a generated fleet that is without power at first, and then boots all at once."""
 
 import math
+from collections.abc import Sequence
 
+import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from sparsefed.benchmark.device_table import Numbers, Rows
 from sparsefed.benchmark.traffic import Traffic
@@ -11,6 +14,16 @@ from sparsefed.device.schedule import QUICK_RETRY_COUNT, compute_boot_spread
 _BOOT_SECONDS = 90
 _RECOVERED_SHARE = 0.99
 _MAXIMUM_BASELINE_ROUND_COUNT = 4
+
+
+class StormResult(msgspec.Struct):
+    first_slot: int
+    recovery_seconds: NDArray[np.float32]
+    """Of each device, from the start of `first_slot`. Infinite if it has not recovered."""
+    failure_count: int
+    update_counts: list[int]
+    """Of the other devices, by slot."""
+    boot_spread_seconds: int
 
 
 class Storm:
@@ -22,7 +35,7 @@ class Storm:
         traffic.reserve_devices(numbers)
         self._first_slot = min(max(round_count // 3, 1), _MAXIMUM_BASELINE_ROUND_COUNT)
         self.start_time = traffic.schedule.get_slot_start(self._first_slot)
-        self._generator = np.random.default_rng(2)
+        self._generator = np.random.default_rng([2, int(numbers[0])])
         self._attempt_times = np.full(len(numbers), math.inf)
         self._recovery_times = np.full(len(numbers), math.inf)
         self._failure_counts = np.zeros(len(numbers), np.int32)
@@ -65,18 +78,31 @@ class Storm:
         has_failed = contacts["next_check_in"] == 0
         self._attempt_times[indices] = np.where(has_failed, retry_times, math.inf)
 
-    def summarize_recovery(self) -> dict[str, float | None]:
-        """The recovery time is None if the run has ended before it."""
-        end_time = float(np.quantile(self._recovery_times, _RECOVERED_SHARE, method="higher"))
-        is_recovered = math.isfinite(end_time)
-        end_slot = self._traffic.schedule.get_slot(end_time) + 1 if is_recovered else None
-        during = self._update_counts[self._first_slot : end_slot]
-        # The first round lacks the devices that make up for a missed turn.
-        before = self._update_counts[min(self._first_slot - 1, 1) : self._first_slot]
-        return {
-            "storm_recovery_seconds": end_time - self.start_time if is_recovered else None,
-            "storm_recovered_share": float(np.isfinite(self._recovery_times).mean()),
-            "storm_update_share": float(during.mean() / max(before.mean(), 1)),
-            "storm_failed_attempts_per_device": float(self._failure_counts.mean()),
-            "storm_boot_spread_seconds": int(self._spread_seconds),
-        }
+    def get_result(self) -> StormResult:
+        return StormResult(
+            self._first_slot,
+            np.sort(self._recovery_times - self.start_time).astype(np.float32),
+            int(self._failure_counts.sum()),
+            self._update_counts.tolist(),
+            int(self._spread_seconds),
+        )
+
+
+def summarize_storm(shards: Sequence[StormResult], round_seconds: float) -> dict[str, float | None]:
+    """The recovery time is None if the run has ended before it."""
+    seconds = np.concatenate([shard.recovery_seconds for shard in shards])
+    end_seconds = float(np.quantile(seconds, _RECOVERED_SHARE, method="higher"))
+    is_recovered, first_slot = math.isfinite(end_seconds), shards[0].first_slot
+    end_slot = first_slot + int(end_seconds // round_seconds) + 1 if is_recovered else None
+    update_counts = np.sum([shard.update_counts for shard in shards], axis=0)
+    during = update_counts[first_slot:end_slot]
+    # The first round lacks the devices that make up for a missed turn.
+    before = update_counts[min(first_slot - 1, 1) : first_slot]
+    failure_count = sum(shard.failure_count for shard in shards)
+    return {
+        "storm_recovery_seconds": end_seconds if is_recovered else None,
+        "storm_recovered_share": float(np.isfinite(seconds).mean()),
+        "storm_update_share": float(during.mean() / max(before.mean(), 1)),
+        "storm_failed_attempts_per_device": failure_count / len(seconds),
+        "storm_boot_spread_seconds": max(shard.boot_spread_seconds for shard in shards),
+    }

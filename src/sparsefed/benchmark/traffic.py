@@ -34,21 +34,25 @@ class Traffic:
         schedule: Schedule,
         checksums: Numbers,
         download_count: int | None,
+        own_numbers: Numbers,
+        shard_count: int,
     ) -> None:
         """`checksums[version, shell]` covers the versions at which devices start.
 
         `download_count` is the number of contacts without training in each round. None: devices
-        only follow the schedule, and keep to its check-in times.
+        only follow the schedule, and keep to its check-in times. Only `own_numbers` have contacts.
         """
         self.schedule, self.first_version = schedule, len(checksums) - 1
         self._table, self._sites = table, sites
         self._checksums, self._download_count = checksums, download_count
-        self._generator = np.random.default_rng(1)
-        self._slots = np.full(table.enrolled_count, _UNSCHEDULED_SLOT, np.int32)
+        self._generator = np.random.default_rng([1, int(own_numbers[0])])
+        self._slots = np.full(table.device_count, _BUSY_SLOT, np.int32)
         """When each device is due. A device gets its first slot only two rounds before it."""
-        self._is_reserved = np.zeros(table.enrolled_count, bool)
+        self._is_reserved = np.ones(table.device_count, bool)
+        self._slots[own_numbers], self._is_reserved[own_numbers] = _UNSCHEDULED_SLOT, False
+        self._own_numbers, self._shard_count = own_numbers, shard_count
         self._scheduled_slot_count = 0
-        self._download_cursor = table.enrolled_count // 2
+        self._download_cursor = len(own_numbers) // 2
 
     def reserve_devices(self, numbers: Numbers) -> None:
         """Give these devices no contact until `record_contacts` has seen one."""
@@ -135,15 +139,15 @@ class Traffic:
 
     def _select_idle(self, slot: int, count: int) -> Numbers:
         """Return the next online devices in a ring, except for those that are about to be due."""
-        fleet_size = len(self._slots)
-        offsets = np.arange(min(_CANDIDATE_FACTOR * count, fleet_size))
-        numbers = (self._download_cursor + offsets) % fleet_size
+        ring_size = len(self._own_numbers)
+        offsets = np.arange(min(_CANDIDATE_FACTOR * count, ring_size))
+        numbers = self._own_numbers[(self._download_cursor + offsets) % ring_size]
         is_free = (self._slots[numbers] > slot + 1) & ~self._is_reserved[numbers]
-        numbers = numbers[is_free & self._sites.is_online[self._sites.indices[numbers]]][:count]
-        self._download_cursor += len(offsets)
-        if 0 < count == len(numbers):
-            self._download_cursor = numbers.item(-1) + 1
-        return numbers
+        indices = np.flatnonzero(is_free & self._sites.is_online[self._sites.indices[numbers]])
+        self._download_cursor += (
+            indices.item(count - 1) + 1 if 0 < count <= len(indices) else len(offsets)
+        )
+        return numbers[indices[:count]]
 
     def _draw_versions(self, slot: int, numbers: Numbers) -> Numbers:
         """Return the version of each device's last contact before the run, as far as it exists."""
@@ -152,7 +156,8 @@ class Traffic:
         if self._download_count is None:
             periods /= plan.contacts_per_turn
         else:
-            periods *= plan.cohort_size / (plan.cohort_size + self._download_count)
+            download_count = self._download_count * self._shard_count
+            periods *= plan.cohort_size / (plan.cohort_size + download_count)
         missed_counts = self._generator.geometric(1 - _MISSED_SLOT_SHARE, len(numbers)) - 1
         ages = periods[numbers % len(TIERS)] - slot - missed_counts
         # A history that is shorter than a period has larger versions.

@@ -11,6 +11,7 @@ from typing import Any, get_args
 
 from sparsefed.benchmark import device
 from sparsefed.benchmark.fleet import ReplayFleet, start_cluster
+from sparsefed.benchmark.fleet_report import create_report, read_result, write_result
 from sparsefed.benchmark.leader_fault import PEAK_ROUND_SHARE, FaultKind, LeaderFault
 from sparsefed.benchmark.load import LoadGenerator, LoadOptions
 from sparsefed.benchmark.paced_fleet import FleetBenchmark, FleetOptions
@@ -33,6 +34,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     for name, summary, add_options, run_benchmark in (
         ("round", "full rounds of generated updates", _add_round_arguments, _run_round),
         ("fleet", "a fleet on the real clock", _add_fleet_arguments, _run_fleet),
+        ("merge", "a fleet from its shards' results", _add_merge_arguments, _run_merge),
         ("soak", "many versions with device churn", _add_soak_arguments, _run_soak),
         ("device", "one real agent's contact", device.add_arguments, device.run_command),
     ):
@@ -99,15 +101,26 @@ def _add_fleet_arguments(parser: argparse.ArgumentParser) -> None:
     _add_number(parser, "--contacts-per-second", None, "the mean rate (default: the planner's)")
     _add_number(parser, "--training-share", 1, "the share of --contacts-per-second that trains")
     _add_number(parser, "--storm-share", None, "the share of the devices that boots all at once")
-    parser.add_argument("--fault", choices=get_args(FaultKind), help="fail the leader's node once")
+    text = "fail the leader's node once; external: expect a fault that another program injects"
+    parser.add_argument("--fault", choices=(*get_args(FaultKind), "external"), help=text)
     text = "when in its round; just above 1 is during the merge"
     _add_number(parser, "--fault-round-share", PEAK_ROUND_SHARE, text)
-    _add_attach_argument(parser, "the real clock")
+    _add_attach_arguments(parser, "the real clock")
+    text = "write the result for `bench merge`, instead of a report"
+    parser.add_argument("--output", type=Path, metavar="FILE", help=text)
 
 
-def _add_attach_argument(parser: argparse.ArgumentParser, clock: str) -> None:
+def _add_merge_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("paths", nargs="+", type=Path, metavar="FILE", help="of each shard")
+    _add_number(parser, "--fault-time", None, "the Unix time of an external fault")
+    parser.add_argument("--json", action="store_true", help="print one JSON object")
+
+
+def _add_attach_arguments(parser: argparse.ArgumentParser, clock: str) -> None:
     text = f"use a running cluster, which must be new and have {clock}"
     parser.add_argument("--attach", type=Path, metavar="CONFIG", help=text)
+    parser.add_argument("--shard-index", type=int, default=0, metavar="I", help="with --attach")
+    _add_count(parser, "--shard-count", 1, "with --attach: load generators on separate machines")
 
 
 def _add_round_arguments(parser: argparse.ArgumentParser) -> None:
@@ -121,9 +134,7 @@ def _add_round_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--fault", choices=("kill", "pause"), help="fail one node during the round")
     parser.add_argument("--fault-target", choices=("leader", "follower"), default="leader")
     _add_number(parser, "--fault-delay-seconds", 1.0, "from the first check-in to the fault")
-    _add_attach_argument(parser, "a simulated clock")
-    parser.add_argument("--shard-index", type=int, default=0, metavar="I", help="with --attach")
-    _add_count(parser, "--shard-count", 1, "with --attach: load generators on separate machines")
+    _add_attach_arguments(parser, "a simulated clock")
 
 
 def _add_soak_arguments(parser: argparse.ArgumentParser) -> None:
@@ -182,9 +193,17 @@ def _run_fleet(arguments: argparse.Namespace) -> int:
         arguments.duration_seconds,
         arguments.contacts_per_second,
         arguments.training_share,
-        storm_share=arguments.storm_share,
+        arguments.storm_share,
+        arguments.shard_index,
+        arguments.shard_count,
+        has_external_fault=arguments.fault == "external",
     )
-    if arguments.fault and (arguments.attach is not None or arguments.node_count < 3):
+    if options.shard_count > 1 and not (arguments.attach and arguments.output):
+        raise InputError("--shard-count needs --attach and --output")
+    if arguments.output:
+        arguments.output.touch()  # An unusable path fails before the run.
+    has_local_fault = arguments.fault and not options.has_external_fault
+    if has_local_fault and (arguments.attach is not None or arguments.node_count < 3):
         raise InputError("--fault needs at least 3 nodes, without --attach")
     if arguments.fault_round_share > _LATEST_FAULT_SHARE:
         raise InputError(f"--fault-round-share must be at most {_LATEST_FAULT_SHARE}")
@@ -196,10 +215,19 @@ def _run_fleet(arguments: argparse.Namespace) -> int:
         LoadGenerator(load_options) as load,
     ):
         monitor, fault = ResourceMonitor(cluster), None
-        if arguments.fault:
+        if has_local_fault:
             fault = LeaderFault(cluster, monitor, arguments.fault, arguments.fault_round_share)
         benchmark = FleetBenchmark(ReplayFleet(cluster.config), load, options, monitor)
-        return _print_results([benchmark.run_rounds(fault)], arguments.json)
+        result, node_figures = benchmark.run_rounds(fault)
+    if arguments.output:
+        write_result(arguments.output, result)
+        return 0
+    return _print_results([create_report([result]) | node_figures], arguments.json)
+
+
+def _run_merge(arguments: argparse.Namespace) -> int:
+    results = list(map(read_result, arguments.paths))
+    return _print_results([create_report(results, arguments.fault_time)], arguments.json)
 
 
 def _run_soak(arguments: argparse.Namespace) -> int:
