@@ -18,6 +18,7 @@ from sparsefed.network.http_server import ON_CONNECTION
 from sparsefed.operations.access.routes import AccessRoutes
 from sparsefed.operations.authentication import DASHBOARD_PATH, METRICS_PATH, Authenticator
 from sparsefed.operations.backup.routes import BackupRoutes
+from sparsefed.operations.change_guard import BLOBS
 from sparsefed.operations.changes.routes import list_change_routes
 from sparsefed.operations.connection_order import ConnectionOrder
 from sparsefed.operations.dashboard.pages import Dashboard
@@ -63,6 +64,7 @@ def create_operator_application(
         middlewares=[authenticator.check_request, order.order_request, _translate_errors]
     )
     application[ON_CONNECTION] = order.start_connection
+    application[BLOBS] = context.blobs
     application.add_routes(
         [
             web.get("/healthz", check_liveness),

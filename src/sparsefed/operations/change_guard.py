@@ -4,6 +4,8 @@ Each change appends an entry to a log, in the transaction that makes it. A reque
 entry that its client has read. After another entry, it changes nothing: the answer is 409 if that
 entry gave one of the request's subjects another value, and otherwise 412, which only a client that
 is still waiting can follow with a new attempt.
+
+The hashes of a large request are in a blob, because etcd keeps its last 5,000 writes in memory.
 """
 
 import asyncio
@@ -18,6 +20,7 @@ from aiohttp import web
 
 from sparsefed.coordinator.devices.revocations import PAGE_PREFIX
 from sparsefed.coordinator.state.records import (
+    CHANGE_KIND,
     CHANGE_PREFIX,
     LAST_CHANGE_KEY,
     Change,
@@ -26,17 +29,21 @@ from sparsefed.coordinator.state.records import (
     get_change_key,
 )
 from sparsefed.operations.connection import LAST_CHANGE_HEADER
+from sparsefed.storage.blobs import BlobPointer, BlobStore
 from sparsefed.storage.metadata import KeyRange, MetadataStore, get_prefix_end
 from sparsefed.storage.store_wrapper import StoreWrapper
 
 RETAINED_CHANGE_COUNT = 1024
 # An entry takes 18 bytes per subject, so a larger one keeps fewer: about 37 MB in all.
 _RETAINED_SUBJECT_COUNT = 2000 * RETAINED_CHANGE_COUNT
+_INLINE_SUBJECT_COUNT = 128
+BLOBS = web.AppKey[BlobStore]("blobs")
 FIRST_ID = "0-0"
 CONNECTION_CHANGE_ID = web.RequestKey[Awaitable[str]]("connection_change_id")
 """The ID of a change that precedes the request, from `connection_order`."""
 IS_CHANGE_WITHOUT_HEADER = web.RequestKey("is_change_without_header", bool)
 
+_VALUE_ENCODER = msgspec.json.Encoder(order="sorted")
 _REMEDY = "An earlier attempt may have taken effect before that. Repeat the command if you need it"
 
 # Every guarded transaction compares the log, so concurrent ones would only conflict.
@@ -50,6 +57,12 @@ async def read_last_change(metadata: MetadataStore) -> tuple[str, int]:
     """Return the ID of the last change, and the revision of `LAST_CHANGE_KEY`."""
     (entry,) = await metadata.read([LAST_CHANGE_KEY])
     return (entry.value.decode(), entry.revision) if entry else (FIRST_ID, 0)
+
+
+async def read_change_watermarks(metadata: MetadataStore) -> dict[str, int]:
+    """A blob's version is the number of its entry, or a slightly lower one."""
+    entries = await metadata.read_range(CHANGE_PREFIX, get_prefix_end(CHANGE_PREFIX), 1)
+    return {CHANGE_KIND: int(entries[0].key.removeprefix(CHANGE_PREFIX)) if entries else 0}
 
 
 def assign_settings(changes: Mapping[str, object]) -> dict[str, object]:
@@ -72,7 +85,8 @@ async def guard_change(
     A request that finds its values in force is logged too, because it supersedes earlier ones.
     Requests of one `group` that share no subject must have the same result in any order.
     """
-    guard = ChangeGuard(metadata, request.headers.get(LAST_CHANGE_HEADER), assignments, group)
+    observed_id = request.headers.get(LAST_CHANGE_HEADER)
+    guard = ChangeGuard(metadata, request.app[BLOBS], observed_id, assignments, group)
     if assignments and LAST_CHANGE_HEADER not in request.headers:
         request[IS_CHANGE_WITHOUT_HEADER] = True
         await guard.check_connection(request.get(CONNECTION_CHANGE_ID))
@@ -89,6 +103,7 @@ class ChangeGuard(StoreWrapper):
     def __init__(
         self,
         metadata: MetadataStore,
+        blobs: BlobStore,
         observed_id: str | None,
         assignments: Assignments,
         group: str | None,
@@ -96,16 +111,16 @@ class ChangeGuard(StoreWrapper):
         self.needs_entry = bool(assignments)
         """A handler clears it before an answer that confirms nothing."""
         super().__init__(metadata)
+        self._blobs = blobs
+        self._blob: BlobPointer | None = None
         self._observed_id = observed_id
         # The client of a request without the header does not expect 412.
         self._has_header = observed_id is not None
         self._group = group
         self._subjects = {_hash_text(subject): subject for subject in assignments}
         self._value_hashes = {
-            _hash_text(subject): xxhash.xxh3_64_intdigest(
-                msgspec.json.encode(value, order="sorted")
-            )
-            for subject, value in assignments.items()
+            subject_hash: xxhash.xxh3_64_intdigest(_VALUE_ENCODER.encode(assignments[subject]))
+            for subject_hash, subject in self._subjects.items()
         }
 
     async def check_order(self) -> int:
@@ -138,6 +153,10 @@ class ChangeGuard(StoreWrapper):
             self._group = None  # A request for any other device can have the revoked factory key.
         async with _locks.setdefault(self._metadata, asyncio.Lock()):
             log_revision = await self.check_order()
+            if self.needs_entry and not self._blob and len(self._subjects) > _INLINE_SUBJECT_COUNT:
+                number = _parse_number(self._observed_id or FIRST_ID) + 1
+                data = msgspec.msgpack.encode(self._value_hashes)
+                self._blob = await self._blobs.write(CHANGE_KIND, number, data)
             while True:
                 change_id, log_puts, log_ranges = self._create_entry()
                 if revision := await self._metadata.transact(
@@ -162,7 +181,9 @@ class ChangeGuard(StoreWrapper):
         number = _parse_number(previous_id) + 1
         # After a restore, the numbers start again.
         change_id = f"{number}-{secrets.token_hex(8)}"
-        change = Change(previous_id, self._value_hashes, self._group)
+        change = Change(
+            previous_id, {} if self._blob else self._value_hashes, self._group, self._blob
+        )
         puts = {get_change_key(number): encode_value(change), LAST_CHANGE_KEY: change_id.encode()}
         count = min(RETAINED_CHANGE_COUNT, _RETAINED_SUBJECT_COUNT // len(self._value_hashes))
         return change_id, puts, [(CHANGE_PREFIX, get_change_key(max(number - count + 1, 0)))]
@@ -179,7 +200,13 @@ class ChangeGuard(StoreWrapper):
                 text="the cluster was restored or had too many changes since this request began. "
                 + _REMEDY
             )
-        return changes
+        return [await self._load_hashes(change) for change in changes]
+
+    async def _load_hashes(self, change: Change) -> Change:
+        if change.blob is None:
+            return change
+        hashes = msgspec.msgpack.decode(await self._blobs.read(change.blob), type=dict[int, int])
+        return msgspec.structs.replace(change, value_hashes=hashes)
 
     def _check_changes(self, changes: Sequence[Change], last_id: str) -> None:
         is_outdated = False

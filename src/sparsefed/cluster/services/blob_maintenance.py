@@ -15,6 +15,7 @@ from sparsefed.coordinator.devices.log_pages import CHECKPOINT_QUERY
 from sparsefed.coordinator.models.live_blobs import list_live_blobs
 from sparsefed.coordinator.models.store import ModelStore
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
+from sparsefed.operations.change_guard import read_change_watermarks
 from sparsefed.storage.blob_directory import BlobDirectory
 from sparsefed.storage.blobs import BlobPointer, BlobUnavailableError, CorruptBlobError
 from sparsefed.storage.metadata import MetadataStore, MetadataUnavailableError
@@ -36,9 +37,10 @@ _logger = structlog.get_logger()
 
 
 async def list_cluster_blobs(metadata: MetadataStore) -> tuple[dict[str, int], list[BlobPointer]]:
-    """A `LiveBlobLister` for the model and the record log."""
+    """A `LiveBlobLister` for the model, the record log and the log of operator changes."""
     watermarks, pointers = await list_live_blobs(ModelStore(metadata))
     log_watermarks, log_pointers = await list_live_log_blobs(metadata)
+    watermarks |= await read_change_watermarks(metadata)
     return watermarks | log_watermarks, pointers + log_pointers
 
 

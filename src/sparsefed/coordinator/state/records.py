@@ -14,7 +14,7 @@ from sparsefed.budget.plan import Plan
 from sparsefed.budget.progress import Progress
 from sparsefed.budget.settings import Settings
 from sparsefed.storage.blobs import MEMBERSHIP_KEY as MEMBERSHIP_KEY
-from sparsefed.storage.blobs import get_incarnation_key
+from sparsefed.storage.blobs import BlobPointer, get_incarnation_key
 
 TOKENS_KEY = "tokens"
 SECRET_DIGEST_KEY = "cluster/secret-digest"
@@ -28,6 +28,8 @@ LAST_BACKUP_KEY = "cluster/last-backup"
 LAST_CHANGE_KEY = "cluster/last-change"
 """Holds the ID of the operator's last change as text: its number, a hyphen and random digits."""
 CHANGE_PREFIX = "cluster/change/"
+CHANGE_KIND = "change"
+"""Of `Change.blob`."""
 INCARNATION_PREFIX = get_incarnation_key("")
 """A node's incarnation is the revision of its key. The value names its metadata format."""
 
@@ -50,6 +52,8 @@ class Change(Record, frozen=True):
     """The XXH3-64 of each value that the request has set, by that of its subject."""
     group: str | None
     """Changes of one group are independent of each other if they share no subject."""
+    blob: BlobPointer | None = None
+    """Holds the `value_hashes` of a large request. It is not repaired: its loss fails a request."""
 
 
 class NamedToken(Record, frozen=True):
