@@ -3,6 +3,7 @@
 import hashlib
 import json
 import shutil
+from contextlib import ExitStack
 from itertools import pairwise
 from pathlib import Path
 
@@ -23,6 +24,8 @@ from tests.support.devices.device_processes import (
     run_command,
     start_agent,
 )
+from tests.support.injection import inject_patch
+from tests.support.patches.held_steps import hold_end_of_migration
 from tests.support.polling import wait_until
 from tests.support.release_fixtures import extract_fixture, move_to_free_ports
 from tests.support.row_logs import load_telemetry
@@ -120,6 +123,32 @@ def test_cluster_and_devices_open_whole_and_continue_training(tmp_path, name):
         with create_operator_client(config, token=expected.get("token")) as named_client:
             check_stored_values(named_client, expected)
         check_training(tmp_path, client, expected)
+
+
+def test_disks_that_are_lost_in_turn_during_the_migration_lose_nothing(tmp_path, monkeypatch):
+    expected = extract_fixture("0.3.1/three_nodes", tmp_path)
+    move_to_free_ports(tmp_path)
+    (hold_path := tmp_path / "hold").touch()
+    inject_patch(monkeypatch, tmp_path, hold_end_of_migration, str(hold_path))
+    cluster = LocalCluster(load_config(tmp_path / "cluster"))
+
+    def list_blobs(node, pattern="[!.]*"):
+        return {path.name for path in node.data_directory.glob(f"blobs/{pattern}")}
+
+    with ExitStack() as stack:
+        stack.callback(cluster.stop)
+        cluster.start()
+        for node in cluster.nodes.values():
+            wait_until(lambda node=node: list_blobs(node, "table.*"))
+        for node in list(cluster.nodes.values())[:2]:
+            node.wipe_disk()
+            node.start()
+            wait_until(lambda node=node: list_blobs(node, "table.*"))
+            wait_until(lambda node=node: list_blobs(node, "segment.*"))
+            wait_until(lambda node=node: "migrating" in cluster.get_unready_reason(node.name))
+        hold_path.unlink()
+        cluster.wait_until_ready()
+        check_stored_values(stack.enter_context(cluster.create_operator_client()), expected)
 
 
 @pytest.mark.parametrize("name", BACKED_UP_CLUSTERS)

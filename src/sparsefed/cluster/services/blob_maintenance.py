@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from contextlib import suppress
 from functools import partial
 
 import structlog
@@ -12,6 +13,8 @@ from sparsefed.cluster.node.single_copy import report_corruption
 from sparsefed.cluster.node.stores import ReplicatedStores
 from sparsefed.coordinator.devices.log_checkpoints import list_live_log_blobs
 from sparsefed.coordinator.devices.log_pages import CHECKPOINT_QUERY
+from sparsefed.coordinator.migration.formats import is_migration_pending
+from sparsefed.coordinator.migration.metadata import list_migrated_chunks
 from sparsefed.coordinator.models.live_blobs import list_live_blobs
 from sparsefed.coordinator.models.store import ModelStore
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
@@ -90,11 +93,31 @@ async def maintain_blobs(node: Node, stores: ReplicatedStores, registered: async
     # After the registration, every pointer that counts on this node's old disk is committed and
     # is listed below, or can never commit.
     await registered.wait()
-    await node.life_cycle.wait_for_phase(*INITIALIZED_PHASES)
+    async with asyncio.TaskGroup() as tasks:
+        early_repair = tasks.create_task(_repair_during_migration(stores))
+        await node.life_cycle.wait_for_phase(*INITIALIZED_PHASES)
+        early_repair.cancel()
     model = ModelStore(stores.metadata)
     keys = [model.checkpoint.key, CHECKPOINT_QUERY.key, model.epoch.key, MEMBERSHIP_KEY]
     async with watch_keys(stores.metadata, keys) as watch:
         await _repeat_repair(node, stores, watch)
+
+
+async def _repair_during_migration(stores: ReplicatedStores) -> None:
+    """Otherwise all disks that fail during a migration would count as lost at the same time."""
+
+    async def list_blobs() -> tuple[dict[str, int], list[BlobPointer]]:
+        """Without watermarks: a node deletes nothing until its configuration is checked."""
+        _, pointers = await list_cluster_blobs(stores.metadata)
+        return {}, await list_migrated_chunks(stores.metadata) + pointers
+
+    while True:
+        with suppress(MetadataUnavailableError):
+            if not await is_migration_pending(stores.metadata):
+                return
+            directory = stores.local_blobs.directory
+            await repair_blobs(stores.blobs, directory, list_blobs, verify_existing=False)
+        await asyncio.sleep(_REPAIR_INTERVAL_SECONDS)
 
 
 async def _repeat_repair(node: Node, stores: ReplicatedStores, watch: Watch) -> None:

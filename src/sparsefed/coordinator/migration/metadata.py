@@ -88,6 +88,12 @@ async def migrate_metadata(
             await asyncio.sleep(_BACKOFF_SECONDS if progress.batch_index else 0)
 
 
+async def list_migrated_chunks(metadata: MetadataStore) -> list[BlobPointer]:
+    """Return the blobs that hold the only copy of device records until the migration ends."""
+    entries = scan_prefix(metadata, _CHUNK_PREFIX)
+    return [msgspec.msgpack.decode(item.value, type=BlobPointer) async for item in entries]
+
+
 async def _begin_migration(metadata: MetadataStore, uses_etcd: bool) -> str | None:
     """Return the reason if the migration must wait."""
     control, membership = await metadata.read([CONTROL_KEY, MEMBERSHIP_KEY])
@@ -186,8 +192,7 @@ async def _finish_migration(
     transaction.delete_ranges += [(prefix, get_prefix_end(prefix)) for prefix in prefixes]
     if progress.control:
         transaction.puts |= convert_control(progress.control)
-    entries = scan_prefix(metadata, _CHUNK_PREFIX)
-    if chunks := [msgspec.msgpack.decode(item.value, type=BlobPointer) async for item in entries]:
+    if chunks := await list_migrated_chunks(metadata):
         await start_log(metadata, transaction, chunks)
     is_committed = await transaction.commit(metadata)
     if is_committed and progress.control:
