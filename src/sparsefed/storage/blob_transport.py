@@ -38,8 +38,8 @@ class FrameType(IntEnum):
     SUCCESS = 4
     FAILURE = 5
     SUM = 6
-    HEALTH = 7
     OUTCOMES = 8
+    HEALTH = 9  # 7 had another body. A node refuses an unknown type without an error in its log.
 
 
 class Frame(NamedTuple):
