@@ -326,6 +326,28 @@ async def test_outage_of_the_cluster_does_not_make_training_wait(fleet):
     assert (await harness.read_view()).control.plan == plan
 
 
+@pytest.mark.parametrize(("period_count", "is_suspended"), [(0.9, False), (1.1, True)])
+async def test_restored_records_suspend_training_only_after_one_period(
+    fleet, period_count, is_suspended
+):
+    harness = fleet.harness
+    await fleet.defer_first_check_ins()
+    await fleet.run_rounds(DEVICE_COUNT, 20)
+    view = await harness.read_view()
+    period_seconds = max(map(view.schedule.get_period_seconds, view.control.plan.tiers))
+    restore_time = view.time + 3 * period_seconds
+    await harness.set_time(now := restore_time + period_count * period_seconds)
+    view = await harness.read_view()
+    view = dataclasses.replace(view, clock=replace(view.clock, restore_time=restore_time))
+
+    monitor = ParticipationMonitor(harness.context, FleetScanner(harness.context))
+    await monitor.update_plan(view, harness.publisher, now)
+
+    assert (
+        bool((await harness.read_view()).control.participation_peak.required_count) == is_suspended
+    )
+
+
 async def test_wait_ends_when_a_round_reaches_the_raised_quorum(tmp_path):
     settings = replace(FIXED_PACE, daily_bytes=10**9, cohort_size=20, round_seconds=600)
     fleet = ScheduledFleet(await CoordinatorHarness.create(tmp_path, (128,) * 20, settings))

@@ -7,7 +7,8 @@ training and discards nothing.
 
 Devices that back off after the cluster's own outage keep the state as it is, for one period between
 two contacts. The others then have about one turn each, as they do until any absence is noticed.
-So do devices that their wire meters have stopped, until the next day: they have used their budget.
+So do all silent devices after a restore, which has lost their check-ins since the backup, and
+devices that their wire meters have stopped, until the next day: they have used their budget.
 journal/participation.md has the alternatives.
 """
 

@@ -67,6 +67,8 @@ class Clock(Record, frozen=True):
     """The start and the end of the most recent periods within `outage` that had a leader."""
     shutdown_utc_time: float = 0.0
     """The earliest start of the downtime, if `reboot_utc_offset` is set."""
+    restore_time: float | None = None
+    """Of the last restore, which has lost the devices' contacts since its backup."""
 
 
 class Lease(Record, frozen=True):

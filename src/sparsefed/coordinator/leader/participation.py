@@ -244,18 +244,24 @@ def _compute_peak(
     peak: ParticipationPeak, scan: FleetScan, now: float, requires_update: bool = False
 ) -> ParticipationPeak:
     # A device may lose its state at every boot, so STATE_LOST has no known end.
-    activities = [Activity.METER_STOPPED, Activity.EARLIER_METER_STOP]
-    if _is_outage_recent(scan.view, now):
-        activities.append(Activity.BACKING_OFF)
+    activities, clock = {Activity.METER_STOPPED, Activity.EARLIER_METER_STOP}, scan.view.clock
+    if clock.outage and now < clock.outage[1] + _get_longest_period(scan.view):
+        activities.add(Activity.BACKING_OFF)
+    if _is_restore_recent(scan.view, now):
+        activities |= {Activity.BACKING_OFF, *_SILENT_ACTIVITIES}
     returning_count = scan.count_contributors_with(activities)
     counts = ContributorCounts(*scan.count_contributors(requires_update), returning_count)
     return update_peak(peak, counts, now)
 
 
-def _is_outage_recent(view: ClusterView, now: float) -> bool:
-    """Return whether less than one period has passed since the cluster's last outage."""
-    period_seconds = max(map(view.schedule.get_period_seconds, view.control.plan.tiers))
-    return view.clock.outage is not None and now < view.clock.outage[1] + period_seconds
+def _get_longest_period(view: ClusterView) -> float:
+    return max(map(view.schedule.get_period_seconds, view.control.plan.tiers))
+
+
+def _is_restore_recent(view: ClusterView, now: float) -> bool:
+    """Return whether devices may still follow check-in times that the restore has lost."""
+    restore_time = view.clock.restore_time
+    return restore_time is not None and abs(now - restore_time) < _get_longest_period(view)
 
 
 def _has_sealed_early(view: ClusterView, now: float) -> bool:

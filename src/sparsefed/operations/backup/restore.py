@@ -7,6 +7,7 @@ record.
 
 import asyncio
 import dataclasses
+import time
 from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
@@ -207,6 +208,8 @@ class Restorer:
         clock = request.simulated_clock or view.clock
         if entry and (decode_value(Clock, entry.value).window is None) != (clock.window is None):
             raise InputError("only one of the backup and this cluster has a simulated clock")
+        now = clock.window.end if clock.window else max(time.time() - clock.utc_offset, view.time)
+        clock = replace(clock, restore_time=now)
         epoch = create_epoch(epoch.model_digest, view.head.version, epoch.earlier_model_digests)
         # The oldest backups have no configuration.
         configuration = header.configuration or await self._node.read_configuration_state()
