@@ -3,9 +3,11 @@
 import asyncio
 import ctypes
 import mmap
+import os
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from pathlib import Path
 from typing import NoReturn
 
 import psutil
@@ -14,6 +16,7 @@ import structlog
 HEARTBEAT_SECONDS = 5.0
 # Long, because other nodes take over meanwhile, and killing a busy process only adds work.
 HANG_TIMEOUT_SECONDS = 60.0
+_MAXIMUM_PAUSED_CHECK_COUNT = 20
 
 _logger = structlog.get_logger()
 
@@ -43,6 +46,7 @@ class Watchdog:
         self._progress: object = None
         self._check_time = time.monotonic()
         self._stalled_seconds = 0.0
+        self._paused_check_count = 0
 
     def kill_if_hung(self) -> None:
         """Call this at least every `HEARTBEAT_SECONDS`."""
@@ -57,6 +61,22 @@ class Watchdog:
             # A new process would wait for the same disk.
             if self._process.status() != psutil.STATUS_DISK_SLEEP:
                 _logger.error("process_hung", role=self._role, timeout_seconds=HANG_TIMEOUT_SECONDS)
+                self._process.kill()
+
+    def kill_if_paused_with(self, lock_path: Path) -> None:
+        """Kill the caller's child if a signal has stopped it while it has `lock_path` open.
+
+        It would block the other processes. Calls are counted instead of seconds, so a pause of the
+        caller too does not count.
+        """
+        flags = os.WSTOPPED | os.WNOHANG | os.WNOWAIT
+        with suppress(psutil.NoSuchProcess, ChildProcessError):
+            is_paused = os.waitid(os.P_PID, self._process.pid, flags) is not None
+            self._paused_check_count = self._paused_check_count + 1 if is_paused else 0
+            if self._paused_check_count != _MAXIMUM_PAUSED_CHECK_COUNT:
+                return
+            if str(lock_path.resolve()) in (file.path for file in self._process.open_files()):
+                _logger.error("process_hung", role=self._role, lock_path=str(lock_path))
                 self._process.kill()
 
 

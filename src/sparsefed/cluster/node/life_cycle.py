@@ -36,6 +36,8 @@ class Event(Enum):
     BLOBS_CHECKED = auto()
     TABLE_LOADED = auto()
     GATEWAY_STARTED = auto()
+    TABLE_LOST = auto()
+    TABLE_REBUILT = auto()
     LATENCY_HIGH = auto()
     LATENCY_NORMAL = auto()
     MODEL_REPLACED = auto()
@@ -54,6 +56,8 @@ TRANSITIONS: dict[Event, tuple[Collection[Phase], Phase]] = {
     Event.BLOBS_CHECKED: ([Phase.CHECKING_BLOBS], Phase.LOADING_TABLE),
     Event.TABLE_LOADED: ([Phase.LOADING_TABLE], Phase.STARTING_GATEWAYS),
     Event.GATEWAY_STARTED: ([Phase.STARTING_GATEWAYS], Phase.SERVING),
+    Event.TABLE_LOST: ([Phase.SERVING, Phase.SLOW], Phase.LOADING_TABLE),
+    Event.TABLE_REBUILT: ([Phase.LOADING_TABLE], Phase.SERVING),
     Event.LATENCY_HIGH: ([Phase.SERVING], Phase.SLOW),
     Event.LATENCY_NORMAL: ([Phase.SLOW], Phase.SERVING),
     Event.MODEL_REPLACED: (RUNNING_PHASES, Phase.RELOADING),

@@ -85,7 +85,7 @@ async def run_gateway(server_socket: socket.socket, steering: Steering, node: No
             ) as listener:
                 node.life_cycle.apply_event(Event.GATEWAY_STARTED)
                 try:
-                    await node.life_cycle.wait_for_phase(Phase.SLOW)
+                    await node.life_cycle.wait_for_phase(Phase.SLOW, Phase.LOADING_TABLE)
                 finally:
                     if node.life_cycle.phase is not Phase.SERVING:
                         stop_listening(server_socket)

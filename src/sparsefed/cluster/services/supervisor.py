@@ -30,6 +30,7 @@ from sparsefed.cluster.node.runtime import FatalNodeError, Node
 from sparsefed.cluster.services.coordinator_services import run_controller, run_gateway
 from sparsefed.cluster.services.member_service import run_member_service
 from sparsefed.cluster.services.storage_service import run_storage_service
+from sparsefed.coordinator.devices.log import get_lock_path
 from sparsefed.coordinator.downloads.differences import compile_differences
 from sparsefed.coordinator.gateway.steering import create_steering
 from sparsefed.errors import InputError
@@ -156,6 +157,7 @@ def _ensure_running(service: Service, node: Node) -> None:
         )
     elif service.process is not None and service.watchdog is not None:
         service.watchdog.kill_if_hung()
+        service.watchdog.kill_if_paused_with(get_lock_path(node.table_directory))
 
 
 def _reap_orphans(stages: list[list[Service]]) -> None:

@@ -14,6 +14,9 @@ from sparsefed.storage.metadata import MetadataUnavailableError
 from sparsefed.storage.scrubbing import MINIMUM_INTERVAL_SECONDS
 
 _RETRY_SECONDS = 0.2
+_POSITION_POLL_SECONDS = 1.0
+# Requests wait for a rebuild that takes less, and keep their connections.
+_SHORT_REBUILD_SECONDS = 2.0
 # A step delays the other nodes' writes by about 2 ms. A pass over 10,000,000 records takes 80
 # minutes, and under 1% of a core.
 _SCRUB_STEP_SIZE = 1024
@@ -30,6 +33,21 @@ async def maintain_table(node: Node, log: RecordLog) -> None:
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(log.follow())
         tasks.create_task(_scrub_table(log))
+        tasks.create_task(_stop_serving_during_rebuilds(node, log))
+
+
+async def _stop_serving_during_rebuilds(node: Node, log: RecordLog) -> NoReturn:
+    """Devices then use another node, until this one has replayed the log after its checkpoint."""
+    while True:
+        await asyncio.sleep(_POSITION_POLL_SECONDS)
+        try:
+            if log.table.get_position() is None:
+                async with asyncio.timeout(_SHORT_REBUILD_SECONDS):
+                    await log.catch_up()
+        except (MetadataUnavailableError, TimeoutError):
+            node.life_cycle.apply_event(Event.TABLE_LOST)
+            await _catch_up(log)
+            node.life_cycle.apply_event(Event.TABLE_REBUILT)
 
 
 async def _catch_up(log: RecordLog) -> None:

@@ -110,7 +110,7 @@ class RecordLog:
         self._metadata = metadata
         self._blobs = blobs
         self._witness = witness
-        self._lock_path = table_directory.with_name(f"{table_directory.name}.lock")
+        self._lock_path = get_lock_path(table_directory)
         self._tail_read = SharedRead(self._apply_tail)
         self._end: LogEnd | None = None
         self._own_rows: dict[int, Rows] = {}
@@ -407,6 +407,11 @@ class RecordLog:
             except TimeoutError:
                 raise TableUnavailableError("another process has locked the device table") from None
             yield
+
+
+def get_lock_path(table_directory: Path) -> Path:
+    """Return the file that a process has open only while it holds or awaits the table's lock."""
+    return table_directory.with_name(f"{table_directory.name}.lock")
 
 
 def _create_attempt(batch: Batch, transaction: Transaction, end: LogEnd) -> Transaction:

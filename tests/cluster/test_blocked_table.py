@@ -1,0 +1,44 @@
+"""A device table that cannot answer does not keep devices waiting."""
+
+import socket
+
+import pytest
+
+from tests.support.injection import inject_patch
+from tests.support.patches.held_steps import hold_end_of_rebuild, pause_table_writer
+from tests.support.polling import wait_until
+from tests.support.scripted_fleet import run_fleet
+
+pytestmark = pytest.mark.integration
+
+
+def test_process_that_is_paused_with_the_lock_is_restarted(tmp_path, monkeypatch):
+    trigger_path = tmp_path / "trigger"
+    inject_patch(monkeypatch, tmp_path, pause_table_writer, str(trigger_path))
+    with run_fleet(tmp_path, 1, 1) as fleet:
+        trigger_path.touch()
+        fleet.client.enroll_devices([("later", "site", 128)])
+        fleet.devices[0].contribute()
+
+        lines = fleet.cluster.nodes["node0"].log_path.read_text().splitlines()
+        assert ["table.lock" in line for line in lines if '"process_hung"' in line] == [True]
+
+
+def test_node_closes_its_device_port_during_a_long_rebuild(tmp_path, monkeypatch):
+    inject_patch(monkeypatch, tmp_path, hold_end_of_rebuild, str(hold_path := tmp_path / "hold"))
+    with run_fleet(tmp_path, 1, 1) as fleet:
+        cluster, [config] = fleet.cluster, fleet.cluster.config.nodes
+
+        def is_port_closed():
+            with socket.socket() as connection:
+                return connection.connect_ex((config.host, config.device_port)) != 0
+
+        hold_path.touch()
+        (cluster.nodes["node0"].data_directory / "table" / "header").write_bytes(b"")
+        wait_until(is_port_closed)
+        assert cluster.get_unready_reason("node0") == "loading the device table"
+
+        hold_path.unlink()
+        cluster.wait_until_ready()
+        wait_until(lambda: not is_port_closed())
+        fleet.devices[0].contribute()
