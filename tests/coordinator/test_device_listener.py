@@ -16,7 +16,7 @@ from sparsefed.coordinator.gateway import device_listener, handler, http_connect
 from sparsefed.coordinator.gateway.device_listener import serve_devices
 from sparsefed.coordinator.gateway.handler import Gateway
 from sparsefed.coordinator.gateway.http_connection import MAXIMUM_HEAD_BYTES
-from sparsefed.device.transport import create_ssl_context
+from sparsefed.device.transport import create_ssl_context, select_ssl_context
 from sparsefed.local_cluster.launcher import create_local_node
 from sparsefed.network.listening import create_server_socket
 from sparsefed.network.tls_stream import create_tls_context
@@ -253,6 +253,27 @@ async def test_saturated_gateway_queues_connections_without_a_handshake(
 
     assert await read_action((await queued)[0]) is Action.TRAIN
     assert len(streams) == 1  # The closed connection got none.
+
+
+async def test_deferrable_connection_gets_only_the_capacity_that_others_leave(unstarted_server):
+    server, polls = unstarted_server, asyncio.Queue()
+    waiting_count = 10_000
+    server.gateway.count_waiting_requests = lambda: polls.put_nowait(None) or waiting_count
+    await server.start()
+    context = select_ssl_context(server.tls_context, is_deferrable=True)
+    deferred = asyncio.create_task(asyncio.open_connection(*server.address, ssl=context))
+    for _ in range(5):  # Each poll is a later iteration of the event loop, which sends the hello.
+        await polls.get()
+
+    waiting_count = 0.8 * device_listener._MAXIMUM_BACKLOG_COUNT
+    assert await read_action((await server.connect(server.request))[0]) is Action.TRAIN
+    assert not deferred.done()
+
+    waiting_count = 0
+    reader, writer = await deferred
+    server.writers.append(writer)
+    writer.write(server.request)
+    assert (await read_response(reader))[0] == 200
 
 
 async def test_silent_connections_do_not_block_the_queue(unstarted_server, monkeypatch):

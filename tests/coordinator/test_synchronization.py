@@ -12,6 +12,7 @@ from sparsefed.coordinator.devices.records import Quarantine, Screening
 from sparsefed.coordinator.devices.totals.scanner import FleetScanner
 from sparsefed.coordinator.gateway import decision, selection
 from sparsefed.coordinator.state import scheduler
+from sparsefed.protocol import priority
 from sparsefed.protocol.messages import Action, Reason
 from sparsefed.units import SECONDS_PER_HOUR
 from tests.coordinator.test_concurrent_settings import store_site
@@ -174,3 +175,5 @@ async def test_replies_spread_boots_and_the_retries_of_downloads(fleet, monkeypa
         round_count = 2 if record.progress.is_download_only else 1
         assert reply.boot_spread_seconds == DEVICE_COUNT / 5 / (4 * 0.0005)
         assert reply.round_seconds == round_count * SECONDS_PER_HOUR
+        is_affordable = reply.daily_bytes >= priority.MINIMUM_DAILY_BYTES
+        assert reply.is_next_deferrable == (record.progress.is_download_only and is_affordable)

@@ -8,7 +8,8 @@ from pathlib import Path
 import pytest
 
 from sparsefed.budget.settings import Settings
-from sparsefed.device.transport import StatusError, Transport
+from sparsefed.coordinator.gateway import decision
+from sparsefed.device.transport import StatusError, Transport, select_ssl_context
 from sparsefed.errors import InputError
 from sparsefed.protocol.messages import CheckIn, Verdict
 from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
@@ -175,6 +176,28 @@ def test_device_sends_nothing_while_it_cannot_save_its_meter(start_fleet):
     with pytest.raises(OSError, match="No space"):
         run_devices([device], START_TIME + SECONDS_PER_HOUR)
     assert device.daily_wire_bytes.total() == 0
+
+
+@pytest.mark.parametrize("daily_bytes", [100_000, 10_000_000])
+def test_overdue_device_of_a_large_fleet_marks_only_its_first_connection(
+    start_fleet, monkeypatch, daily_bytes
+):
+    monkeypatch.setattr(decision, "_SPARE_CONTACT_RATE", 0.001)
+    settings = Settings(daily_bytes=daily_bytes, round_seconds=SECONDS_PER_HOUR, recipe=FAST_RECIPE)
+    _, [device] = start_fleet(settings)
+    device.host.get_wall_time = lambda: device.host.time
+    run_devices([device], START_TIME + 60)
+    marks = []
+
+    def select_context(context, is_deferrable):
+        marks.append(is_deferrable)
+        return select_ssl_context(context, is_deferrable)
+
+    monkeypatch.setattr("sparsefed.device.transport.select_ssl_context", select_context)
+    device.reboot(SECONDS_PER_DAY)
+    run_devices([device], START_TIME + 28 * SECONDS_PER_HOUR)
+    assert marks[:2] == [daily_bytes >= 1_000_000, False]
+    assert device.observer.failures == []
 
 
 def test_device_fails_over_to_the_next_address(start_fleet):

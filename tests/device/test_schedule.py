@@ -60,6 +60,7 @@ def test_overdue_devices_spread_their_contacts_after_a_boot(
         host.get_wall_time = lambda: 22_000
         schedule.follow_wall_clock()
         delays.append(schedule.next_contact)
+        assert schedule.is_deferrable == (announced_seconds > 0)
     assert 0 <= min(delays) < 0.1 * spread_seconds
     assert 0.9 * spread_seconds < max(delays) <= spread_seconds
 

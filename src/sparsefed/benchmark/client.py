@@ -14,7 +14,12 @@ from sparsefed.benchmark.connection import Connection, open_connection
 from sparsefed.benchmark.hedging import Attempt, race_attempts
 from sparsefed.device.routing.hedging import HedgePolicy
 from sparsefed.device.schedule import FAILOVER_COUNT
-from sparsefed.device.transport import TIMEOUT_GROWTH_FACTOR, StatusError, is_payload_deferred
+from sparsefed.device.transport import (
+    TIMEOUT_GROWTH_FACTOR,
+    StatusError,
+    is_payload_deferred,
+    select_ssl_context,
+)
 from sparsefed.protocol import framing
 from sparsefed.protocol.messages import (
     Action,
@@ -66,6 +71,7 @@ class Arrival(NamedTuple):
     uplink_bytes_per_second: float = math.inf
     attempt_limit: float = math.inf
     """After so many failed attempts, a device without a pending update gives up."""
+    is_deferrable: bool = False
 
 
 @dataclass
@@ -215,9 +221,9 @@ class ReplayContact:
             seconds *= TIMEOUT_GROWTH_FACTOR ** min(max(failure_count - 1, 0), 3)
             seconds = min(seconds, _MAXIMUM_TIMEOUT_SECONDS)
         address = endpoints.addresses[self._address_index % len(endpoints.addresses)]
-        connection = await open_connection(
-            address, endpoints.tls_context, seconds, endpoints.has_agent_options
-        )
+        is_deferrable = self._arrival.is_deferrable and self._pending is None
+        context = select_ssl_context(endpoints.tls_context, is_deferrable)
+        connection = await open_connection(address, context, seconds, endpoints.has_agent_options)
         self._connections.append(connection)
         return connection
 

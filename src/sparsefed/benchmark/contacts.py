@@ -25,6 +25,7 @@ ARRIVAL_DTYPE = np.dtype(
         ("keeps_download", "?"),
         ("uplink_bytes_per_second", "f4"),
         ("attempt_limit", "f4"),
+        ("is_deferrable", "?"),
     ]
 )
 _CONTACT_FIELDS = {

@@ -56,6 +56,7 @@ class Storm:
         arrivals = traffic.create_arrivals(self._numbers[indices], times, versions)
         is_first = self._failure_counts[indices] == 0
         arrivals["attempt_limit"] = np.where(is_first, 1 + QUICK_RETRY_COUNT, 1)
+        arrivals["is_deferrable"] = True
         return arrivals
 
     def record_contacts(self, contacts: Rows, unix_offset: float) -> None:

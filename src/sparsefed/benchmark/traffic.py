@@ -92,7 +92,9 @@ class Traffic:
         shares = self._generator.random(len(downloads))
         times = np.concatenate([times, self._compute_times(slot, _DOWNLOAD_WINDOW, shares)])
         numbers = np.concatenate([numbers, downloads])
-        return self.create_arrivals(numbers, times, self._draw_versions(slot, numbers))
+        arrivals = self.create_arrivals(numbers, times, self._draw_versions(slot, numbers))
+        arrivals["is_deferrable"][len(numbers) - len(downloads) :] = True
+        return arrivals
 
     def create_arrivals(
         self, numbers: Numbers, times: NDArray[np.float64], versions: Numbers

@@ -33,7 +33,7 @@ from sparsefed.device.transport import (
     StatusError,
     Transport,
 )
-from sparsefed.protocol import framing
+from sparsefed.protocol import framing, priority
 from sparsefed.protocol.binary import DecodeError
 from sparsefed.protocol.messages import (
     Action,
@@ -287,6 +287,11 @@ class Runner:
             slack_bytes = self._transport.count_slack_bytes(self.meter)
             self.meter.reserve(EXCHANGE_WIRE_BYTES + size, slack_bytes=slack_bytes)
         else:
+            self._transport.is_deferrable = (
+                self._schedule.is_deferrable
+                and self._agent.updates.pending is None
+                and self.meter.daily_bytes >= priority.MINIMUM_DAILY_BYTES
+            )
             self._transport.connect(self.meter, CHECK_IN_WIRE_BYTES + size, self._host)
 
     def _download_part(self, response: Response, part: Part) -> None:

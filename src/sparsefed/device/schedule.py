@@ -9,7 +9,7 @@ from sparsefed.device.observer import Observer
 from sparsefed.device.state.state_files import load_record, overwrite_record
 from sparsefed.device.state.storage import StateStorage
 from sparsefed.protocol.framing import PROTOCOL_VERSION
-from sparsefed.protocol.messages import Reply
+from sparsefed.protocol.messages import Action, Reply
 from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
 
 SCHEDULE_FILE_NAME = "schedule"
@@ -74,6 +74,8 @@ class ContactSchedule:
         self._failure_count = self._isolation_retry_count = self._boot_spread_seconds = 0
         self.was_overdue = False
         """Whether the saved schedule has a contact that was due before this start."""
+        self.is_deferrable = False
+        """Whether the next check-in may wait for those of devices that have a turn."""
         self._due_wall_time = math.inf
         """Of the contact that was saved before this start, until it is overdue or replaced."""
         if record := load_record(storage, SCHEDULE_FILE_NAME, _ScheduleRecord, observer):
@@ -98,7 +100,7 @@ class ContactSchedule:
         self._regular_contact -= downtime_seconds
         self.next_contact -= downtime_seconds
         if self.next_contact <= now and self._due_wall_time < math.inf:
-            self.was_overdue = True
+            self.was_overdue, self.is_deferrable = True, self._boot_spread_seconds > 0
             self._spread_contact()
 
     @property
@@ -112,6 +114,7 @@ class ContactSchedule:
         self._regular_contact = self._host.get_uptime() + wait_seconds
         self._round_seconds = max(reply.round_seconds, _FIRST_BACKOFF_SECONDS)
         self._boot_spread_seconds = reply.boot_spread_seconds
+        self.is_deferrable = reply.is_next_deferrable and reply.action is Action.WAIT
 
     def get_busy_deadline(self) -> float:
         """Return the time at which a device that has stayed busy makes its due contact."""

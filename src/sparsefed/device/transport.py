@@ -4,7 +4,7 @@ import socket
 import ssl
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack, suppress
-from functools import partial
+from functools import cached_property, partial
 from http import HTTPStatus
 from typing import Any
 
@@ -18,6 +18,7 @@ from sparsefed.device.routing.router import Router
 from sparsefed.errors import InputError
 from sparsefed.protocol.credentials import get_authority_generation, get_server_name
 from sparsefed.protocol.framing import FIRST_INTERIM_SECONDS, RENEWAL_REQUIRED_STATUS
+from sparsefed.protocol.priority import DEFERRABLE_PROTOCOL
 from sparsefed.protocol.slack import (
     MINIMUM_DAILY_BYTES,
     compute_retransmission_bytes,
@@ -77,6 +78,13 @@ class _GatewayContext(ssl.SSLContext):
     """Names its authority in place of the host, so that a gateway can serve all authorities."""
 
     server_name: bytes | None = None
+    authority_certificate = ""
+
+    @cached_property
+    def deferrable_context(self) -> ssl.SSLContext:
+        context = create_ssl_context(self.authority_certificate)
+        context.set_alpn_protocols([DEFERRABLE_PROTOCOL])
+        return context
 
     def wrap_bio(self, *arguments: Any, **options: Any) -> ssl.SSLObject:
         options["server_hostname"] = self.server_name
@@ -107,6 +115,14 @@ def create_ssl_context(authority_certificate: str) -> ssl.SSLContext:
     except (ssl.SSLError, ValueError) as error:
         raise InputError(f"invalid authority_certificate: {error}") from error
     context.server_name = get_server_name(get_authority_generation(authority_certificate))
+    context.authority_certificate = authority_certificate
+    return context
+
+
+def select_ssl_context(context: ssl.SSLContext, is_deferrable: bool) -> ssl.SSLContext:
+    """Return `context`, or its copy for connections with the mark of `protocol.priority`."""
+    if is_deferrable and isinstance(context, _GatewayContext):
+        return context.deferrable_context
     return context
 
 
@@ -178,6 +194,8 @@ class Transport:
         self.tunnel_bytes = TUNNEL_WIRE_BYTES if proxy else 0
         """What a new connection costs beyond a direct one."""
         self.context = context
+        self.is_deferrable = False
+        """Whether new connections have the mark of `protocol.priority`."""
         self._create_socket = create_socket
         self._get_header = get_header
         self._proxy = proxy
@@ -287,7 +305,9 @@ class Transport:
         meter.require_bytes(wire_bytes + segmentation_bytes, self.count_slack_bytes(meter))
         if self._proxy:
             self._proxy.open_tunnel(self._socket, gateway)
-        self._stream = _TlsStream(self.context, self._socket)
+        self._stream = _TlsStream(
+            select_ssl_context(self.context, self.is_deferrable), self._socket
+        )
         try:
             self._stream.perform_handshake()
         except (ConnectionResetError, ssl.SSLError) as error:

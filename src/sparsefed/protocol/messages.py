@@ -284,6 +284,8 @@ class Reply:
     """A device that is overdue at its boot makes its contact at a random time within these."""
     serving: ServingAssignment | None = None
     """In the reply to a check-in, unless it has an `identity`. None: the head forecasts."""
+    is_next_deferrable: bool = False
+    """Whether the next regular contact has the mark of `protocol.priority`."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -11,6 +11,7 @@ from sparsefed.coordinator.state.cluster_time import get_day_end
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.model.manifest import Manifest
 from sparsefed.process.cores import count_usable_cores
+from sparsefed.protocol import priority
 from sparsefed.protocol.messages import Reply
 from sparsefed.protocol.tiers import get_shell_count
 
@@ -68,6 +69,11 @@ class RequestContext:
         )
         return round(seconds) if seconds >= _MINIMUM_BOOT_SPREAD_SECONDS else 0
 
+    @cached_property
+    def _has_priorities(self) -> bool:
+        daily_bytes = self.view.control.plan.daily_bytes
+        return self.boot_spread_seconds > 0 and daily_bytes >= priority.MINIMUM_DAILY_BYTES
+
     def get_shell_count(self, record: DeviceRecord) -> int:
         """Return the widest slice that the device may download and train."""
         limit = self.view.control.plan.maximum_shell_count
@@ -108,5 +114,6 @@ class RequestContext:
             round_seconds=self.get_retry_seconds(record),
             model_id=record.model_id,
             boot_spread_seconds=self.boot_spread_seconds,
+            is_next_deferrable=record.progress.is_download_only and self._has_priorities,
             **fields,
         )

@@ -5,7 +5,8 @@ leave together too. Under load the polls are spaced out, because code that runs 
 in a row stays in the processor's caches. See journal/batch-gateway.md.
 
 A connection waits in a queue until the gateway has capacity. There it costs a descriptor, but no
-handshake and no buffer. See journal/overload.md.
+handshake and no buffer. One that its device has marked as deferrable moves on to a second queue,
+which gets only the capacity that the first leaves. See journal/overload.md.
 """
 
 import asyncio
@@ -26,6 +27,7 @@ from sparsefed.coordinator.gateway.handler import Gateway
 from sparsefed.coordinator.gateway.http_connection import HttpConnection
 from sparsefed.coordinator.gateway.steering import Steering, create_steering
 from sparsefed.network.listening import accept_connections
+from sparsefed.protocol.priority import CLIENT_HELLO_BYTES, is_deferrable
 from sparsefed.protocol.slack import GATEWAY_WINDOW_BYTES, MAXIMUM_BUFFER_BYTES
 
 MAXIMUM_CONNECTION_COUNT = 16_384
@@ -35,7 +37,8 @@ MAXIMUM_DEVICE_REQUEST_COUNT = 4
 # The remaining descriptors are for blobs, cached differences and the other nodes.
 _DESCRIPTOR_SHARE = 0.75
 # Enough for full batches, and low enough that requests are seldom shed after their handshake.
-_MAXIMUM_BACKLOG_COUNT = 640
+_MAXIMUM_BACKLOG_COUNT = 960
+_DEFERRABLE_BACKLOG_SHARE = 2 / 3
 # A stalled handshake holds up the queue for no longer.
 _HANDSHAKE_SECONDS = 1.0
 # Between two groups of handshakes, a busy process first finishes what it has started.
@@ -60,6 +63,9 @@ _MAXIMUM_SWEEP_SECONDS = 0.5
 _FULL_SWEEP_SECONDS = 1.0
 _SHUTDOWN_SECONDS = 5
 _TCP_ESTABLISHED = b"\x01"
+
+_Queue = deque[tuple[socket.socket, float]]
+"""Sockets with their arrival times, oldest first."""
 
 
 @contextlib.asynccontextmanager
@@ -97,6 +103,17 @@ def _set_gateway_window(server_socket: socket.socket) -> None:
     server_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, GATEWAY_WINDOW_BYTES)
 
 
+def _is_overloaded(queue: _Queue) -> bool:
+    return bool(queue) and time.monotonic() - queue[0][1] > _OVERLOAD_WAIT_SECONDS
+
+
+def _peek_input(connected_socket: socket.socket) -> bytes:
+    try:
+        return connected_socket.recv(CLIENT_HELLO_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+    except OSError:
+        return b""
+
+
 class Listener:
     """The `ConnectionOwner` of the devices' connections."""
 
@@ -114,8 +131,7 @@ class Listener:
         self._loop = asyncio.get_running_loop()
         descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._connection_limit = min(MAXIMUM_CONNECTION_COUNT, descriptor_limit * _DESCRIPTOR_SHARE)
-        # With their arrival times, oldest first.
-        self._queue: deque[tuple[socket.socket, float]] = deque()
+        self._queue, self._deferred_queue = _Queue(), _Queue()
         self._connections: dict[int, HttpConnection] = {}
         # The connections that a new one may replace, from the longest idle one on.
         self._idle_connections: OrderedDict[HttpConnection, None] = OrderedDict()
@@ -136,8 +152,9 @@ class Listener:
 
     async def stop(self) -> None:
         self._all_closed = self._loop.create_future()
-        while self._queue:
-            self._queue.pop()[0].close()
+        for queue in (self._queue, self._deferred_queue):
+            while queue:
+                queue.pop()[0].close()
         for connection in [*self._idle_connections, *self._training_connections.values()]:
             connection.close()
         try:
@@ -158,8 +175,10 @@ class Listener:
 
     def enqueue_connection(self, connected_socket: socket.socket) -> None:
         self._on_activity()
-        if len(self._queue) + len(self._connections) >= self._connection_limit:
-            if self._is_overloaded():
+        if self._count_queued() + len(self._connections) >= self._connection_limit:
+            if self._deferred_queue:
+                self._deferred_queue.popleft()[0].close()
+            elif _is_overloaded(self._queue):
                 self._queue.popleft()[0].close()
             elif self._idle_connections:
                 next(iter(self._idle_connections)).close()
@@ -180,13 +199,14 @@ class Listener:
         """Return the seconds for which the waiting connections are left to other gateways."""
         if self._steering.is_claimed():
             return _STANDBY_PAUSE_SECONDS
-        if len(self._queue) < _SHORT_QUEUE_SIZE:
+        if self._count_queued() < _SHORT_QUEUE_SIZE:
             return 0
         self._steering.mark_busy()
         info = server_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _QUEUE_SIZES.size)
         size, maximum_size = _QUEUE_SIZES.unpack(info)
         is_short = size < min(maximum_size / 2, _LONG_KERNEL_QUEUE_SIZE)
-        return _CAPACITY_POLL_SECONDS if is_short and not self._is_overloaded() else 0
+        is_overloaded = _is_overloaded(self._queue) or _is_overloaded(self._deferred_queue)
+        return _CAPACITY_POLL_SECONDS if is_short and not is_overloaded else 0
 
     def schedule_flush(self, connection: HttpConnection) -> None:
         if not self._unflushed:
@@ -221,24 +241,33 @@ class Listener:
         if self._all_closed is not None and not self._connections:
             self._all_closed.set_result(None)
 
-    def _is_overloaded(self) -> bool:
-        return bool(self._queue) and time.monotonic() - self._queue[0][1] > _OVERLOAD_WAIT_SECONDS
+    def _count_queued(self) -> int:
+        return len(self._queue) + len(self._deferred_queue)
 
     def _start_connections(self) -> None:
-        self._start_timer, queue, started = None, self._queue, list[HttpConnection]()
-        count = min(_MAXIMUM_BACKLOG_COUNT - self._count_backlog(), _HANDSHAKE_GROUP_SIZE)
-        take_connection = queue.pop if self._is_overloaded() else queue.popleft
-        while queue and len(started) < count:
-            if connection := self._create_connection(take_connection()[0]):
-                started.append(connection)
-        if queue:
+        self._start_timer, started = None, list[HttpConnection]()
+        backlog_count, deferred_queue = self._count_backlog(), self._deferred_queue
+        for queue, share in ((self._queue, 1), (deferred_queue, _DEFERRABLE_BACKLOG_SHARE)):
+            count = min(share * _MAXIMUM_BACKLOG_COUNT - backlog_count, _HANDSHAKE_GROUP_SIZE)
+            take_entry = queue.pop if _is_overloaded(queue) else queue.popleft
+            while queue and len(started) < count:
+                entry = take_entry()
+                client_hello = _peek_input(entry[0]) if queue is not deferred_queue else None
+                if client_hello and is_deferrable(client_hello):
+                    deferred_queue.append(entry)
+                # A silent connection does not hold up the queue.
+                elif connection := self._create_connection(entry[0], client_hello != b""):
+                    started.append(connection)
+        if self._count_queued():
             delay = 0 if started else _CAPACITY_POLL_SECONDS
             self._start_timer = self._loop.call_later(delay, self._start_connections)
         if self._sweep_timer is None and started:
             self._sweep_timer = self._loop.call_later(_MAXIMUM_SWEEP_SECONDS, self._sweep_timers)
         self._handle_inputs([item for item in started if item.handle_events()])
 
-    def _create_connection(self, connected_socket: socket.socket) -> HttpConnection | None:
+    def _create_connection(
+        self, connected_socket: socket.socket, has_input: bool
+    ) -> HttpConnection | None:
         state = connected_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)
         if state != _TCP_ESTABLISHED:  # The device's timeout has passed.
             connected_socket.close()
@@ -248,8 +277,7 @@ class Listener:
         connection.limit_retransmissions(self._gateway.smallest_daily_bytes)
         self._connections[connection.descriptor] = connection
         self._idle_connections[connection] = None
-        with contextlib.suppress(OSError):  # A silent connection does not hold up the queue.
-            connected_socket.recv(1, socket.MSG_PEEK)
+        if has_input:
             self._handshake_start_times[connection] = time.monotonic()
         return connection
 
