@@ -8,14 +8,14 @@ import psutil
 import pytest
 from aetcd.rpc import rpc_pb2
 
-from sparsefed.cluster.etcd.applied_index import check_applied_index
-from sparsefed.cluster.etcd.database_file import (
+from sparsefed.etcd.files.applied_index import check_applied_index
+from sparsefed.etcd.files.database_file import (
     CorruptDatabaseError,
     check_database_file,
     get_database_path,
     read_applied_index,
 )
-from sparsefed.cluster.etcd.process import FIXED_OPTIONS
+from sparsefed.etcd.process import FIXED_OPTIONS
 from sparsefed.storage.metadata import MetadataUnavailableError, get_key_range
 from tests.cluster.test_database_copies import (
     KEY,

@@ -9,17 +9,17 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from sparsefed.cluster.config.cluster_config import NodeConfig
-from sparsefed.cluster.etcd import report_exchange
-from sparsefed.cluster.etcd.cold_start import (
+from sparsefed.cluster.node.membership import Membership
+from sparsefed.etcd.files.history import History
+from sparsefed.etcd.files.log import LogSummary
+from sparsefed.etcd.start import report_exchange
+from sparsefed.etcd.start.cold_start import (
     is_new_cluster,
     needs_promotion_commit,
     plan_cold_start,
 )
-from sparsefed.cluster.etcd.history import History
-from sparsefed.cluster.etcd.log import LogSummary
-from sparsefed.cluster.etcd.reports import HistoryConflictError, Report, select_logs
-from sparsefed.cluster.etcd.unready_reasons import describe_unsafe_logs
-from sparsefed.cluster.node.membership import Membership
+from sparsefed.etcd.start.reports import HistoryConflictError, Report, select_logs
+from sparsefed.etcd.start.unready_reasons import describe_unsafe_logs
 from tests.support.etcd import serve_exchanges
 
 pytestmark = pytest.mark.integration

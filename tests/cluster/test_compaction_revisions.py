@@ -9,16 +9,16 @@ import grpc
 import pytest
 from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
 
-from sparsefed.cluster.etcd.compaction_revisions import check_compaction_revisions
-from sparsefed.cluster.etcd.database_file import (
+from sparsefed.etcd.files.compaction_revisions import check_compaction_revisions
+from sparsefed.etcd.files.database_file import (
     CorruptDatabaseError,
     check_database_file,
     get_database_path,
     read_compacted_revision,
     read_finished_compaction_revision,
 )
-from sparsefed.cluster.etcd.process import FIXED_OPTIONS
-from sparsefed.cluster.etcd.versions import find_etcd
+from sparsefed.etcd.process import FIXED_OPTIONS
+from sparsefed.etcd.versions import find_etcd
 from sparsefed.local_cluster.ports import reserve_port_block
 from sparsefed.storage.checksummed_store import add_checksum
 from sparsefed.storage.etcd_store import EtcdStore

@@ -5,8 +5,8 @@ from contextlib import asynccontextmanager
 import pytest
 from aetcd.rpc import rpc_pb2
 
-from sparsefed.cluster.etcd.versions import get_local_version
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
+from sparsefed.etcd.versions import get_local_version
 from sparsefed.storage.checksummed_store import add_checksum
 from sparsefed.storage.etcd_store import EtcdStore
 from tests.cluster.test_compaction_revisions import FINISHED, SCHEDULED, set_counter

@@ -8,15 +8,15 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from sparsefed.cluster.etcd import members as etcd_members
-from sparsefed.cluster.etcd.database_file import get_database_path, read_applied_index
-from sparsefed.cluster.etcd.log import CorruptLogError, summarize_log
-from sparsefed.cluster.etcd.report_exchange import ReportExchange
-from sparsefed.cluster.etcd.versions import get_local_version, read_cluster_version
 from sparsefed.cluster.node.membership import REMOVE_NODE_PATH, RemovalStatus
 from sparsefed.cluster.node.peers import create_peer_session
 from sparsefed.cluster.node.runtime import Node
-from sparsefed.cluster.services import empty_starts
+from sparsefed.etcd import members as etcd_members
+from sparsefed.etcd.files.database_file import get_database_path, read_applied_index
+from sparsefed.etcd.files.log import CorruptLogError, summarize_log
+from sparsefed.etcd.start import empty_starts
+from sparsefed.etcd.start.report_exchange import ReportExchange
+from sparsefed.etcd.versions import get_local_version, read_cluster_version
 from tests.cluster.test_etcd_recovery import list_members
 from tests.storage.test_etcd_integrity import Member, pause_process
 from tests.support.etcd import (

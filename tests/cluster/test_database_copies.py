@@ -11,22 +11,22 @@ from unittest.mock import AsyncMock
 import pytest
 from aetcd.rpc import kv_pb2, rpc_pb2
 
-from sparsefed.cluster.etcd.data_directory import is_database_verified
-from sparsefed.cluster.etcd.database_file import (
+from sparsefed.etcd.comparison.verification import (
+    CorruptMemberError,
+    VerificationProgress,
+    verify_learner,
+)
+from sparsefed.etcd.files.data_directory import is_database_verified
+from sparsefed.etcd.files.database_file import (
     REVISION_BUCKET,
     CorruptDatabaseError,
     check_database_file,
     get_database_path,
     list_spans,
 )
-from sparsefed.cluster.etcd.database_records import RecordChecker
-from sparsefed.cluster.etcd.members import transfer_leadership
+from sparsefed.etcd.files.database_records import RecordChecker
+from sparsefed.etcd.members import transfer_leadership
 from sparsefed.storage.etcd_store import EtcdStore
-from sparsefed.storage.etcd_verification import (
-    CorruptMemberError,
-    VerificationProgress,
-    verify_learner,
-)
 from sparsefed.storage.metadata import (
     MAXIMUM_OPERATION_COUNT,
     MetadataUnavailableError,

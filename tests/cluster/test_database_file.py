@@ -6,8 +6,8 @@ import struct
 import pytest
 from aetcd.rpc import kv_pb2
 
-from sparsefed.cluster.etcd import database_file
-from sparsefed.cluster.etcd.database_file import (
+from sparsefed.etcd.files import database_file
+from sparsefed.etcd.files.database_file import (
     CorruptDatabaseError,
     check_database_file,
     get_database_path,

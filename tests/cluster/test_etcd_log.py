@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from sparsefed.cluster.etcd.log import (
+from sparsefed.etcd.files.log import (
     CHECKSUM_RECORD,
     ENTRY_RECORD,
     FRAME_HEADER,
@@ -13,8 +13,8 @@ from sparsefed.cluster.etcd.log import (
     CorruptLogError,
     summarize_log,
 )
-from sparsefed.cluster.etcd.members import list_members
-from sparsefed.cluster.etcd.process import FIXED_OPTIONS
+from sparsefed.etcd.members import list_members
+from sparsefed.etcd.process import FIXED_OPTIONS
 from tests.support.etcd import connect_etcd, create_local_cluster, write_value
 
 pytestmark = pytest.mark.integration

@@ -9,13 +9,13 @@ from aetcd.rpc import rpc_pb2
 from msgspec.structs import replace
 
 from sparsefed.cli.main import main
+from sparsefed.cluster.administration import start_without_voters
 from sparsefed.cluster.config.cluster_config import save_config
-from sparsefed.cluster.etcd import log as etcd_log
-from sparsefed.cluster.etcd import members as etcd_members
-from sparsefed.cluster.etcd.administration import start_without_voters
-from sparsefed.cluster.etcd.data_directory import is_replacement_pending
-from sparsefed.cluster.etcd.database_file import get_database_path
-from sparsefed.cluster.etcd.log import SECTOR_BYTES, summarize_log
+from sparsefed.etcd import members as etcd_members
+from sparsefed.etcd.files import log as etcd_log
+from sparsefed.etcd.files.data_directory import is_replacement_pending
+from sparsefed.etcd.files.database_file import get_database_path
+from sparsefed.etcd.files.log import SECTOR_BYTES, summarize_log
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.storage.etcd_store import EtcdStore
 from sparsefed.storage.metadata import MetadataUnavailableError

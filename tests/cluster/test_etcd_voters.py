@@ -8,11 +8,11 @@ import pytest
 from aetcd.rpc import rpc_pb2
 
 from sparsefed.cli.main import main
+from sparsefed.cluster.administration import add_node, remove_node
 from sparsefed.cluster.config.cluster_config import load_config
-from sparsefed.cluster.etcd import members as etcd_members
-from sparsefed.cluster.etcd.administration import add_node, remove_node
 from sparsefed.cluster.node.membership import ADD_NODE_PATH, REMOVE_NODE_PATH, RemovalStatus
 from sparsefed.errors import InputError
+from sparsefed.etcd import members as etcd_members
 from sparsefed.local_cluster.launcher import create_local_node
 from sparsefed.local_cluster.ports import reserve_port_block
 from sparsefed.operations.client import OperatorClient

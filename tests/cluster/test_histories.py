@@ -7,10 +7,10 @@ from msgspec.structs import replace
 
 from sparsefed.campaign.recording.probes import send_request
 from sparsefed.cluster.config.cluster_config import PeerService, load_config, save_config
-from sparsefed.cluster.etcd.history import read_history
-from sparsefed.cluster.etcd.report_exchange import ReportExchange
 from sparsefed.cluster.node.peers import create_peer_session
 from sparsefed.cluster.node.runtime import Node
+from sparsefed.etcd.files.history import read_history
+from sparsefed.etcd.start.report_exchange import ReportExchange
 from sparsefed.local_cluster.launcher import create_local_node
 from sparsefed.local_cluster.ports import reserve_port_block
 from tests.support.etcd import create_local_cluster, wait_for_reason

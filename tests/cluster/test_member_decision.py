@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from sparsefed.cluster.services.member_decision import TRANSITIONS, Facts, Step, select_step
+from sparsefed.etcd.start.member_decision import TRANSITIONS, Facts, Step, select_step
 
 FLAG_NAMES = [name for name, value in Facts._field_defaults.items() if value is False]
 ALL_FACTS = [

@@ -5,12 +5,13 @@ from contextlib import suppress
 
 import pytest
 
-from sparsefed.cluster.etcd import monitor, witness
-from sparsefed.cluster.etcd.history import History
-from sparsefed.cluster.etcd.reports import Report, WitnessRecord
 from sparsefed.cluster.node.checksummed_json import read_checksummed_json, write_checksummed_json
 from sparsefed.cluster.node.runtime import Node
-from sparsefed.storage.etcd_verification import CorruptMemberError
+from sparsefed.etcd import monitor
+from sparsefed.etcd.comparison.verification import CorruptMemberError
+from sparsefed.etcd.files.history import History
+from sparsefed.etcd.start import witness
+from sparsefed.etcd.start.reports import Report, WitnessRecord
 from sparsefed.storage.metadata import MetadataUnavailableError
 from tests.support.etcd import SilentWitnesses, create_local_cluster, serve_exchanges
 from tests.support.polling import TIMEOUT_SECONDS

@@ -10,8 +10,8 @@ import pytest
 from msgspec.structs import replace
 
 from sparsefed.cli.main import main
+from sparsefed.cluster.administration import add_node, remove_node
 from sparsefed.cluster.config.cluster_config import load_config, save_config
-from sparsefed.cluster.etcd.administration import add_node, remove_node
 from sparsefed.cluster.node.membership import ADD_NODE_PATH, Membership
 from sparsefed.errors import InputError
 from sparsefed.local_cluster.launcher import create_local_node

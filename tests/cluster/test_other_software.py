@@ -10,9 +10,9 @@ from cryptography import x509
 from msgspec.structs import replace
 
 from sparsefed.cluster.config.creation import create_cluster
-from sparsefed.cluster.etcd import versions
-from sparsefed.cluster.etcd.members import get_peer_url, list_members
 from sparsefed.errors import InputError
+from sparsefed.etcd import versions
+from sparsefed.etcd.members import get_peer_url, list_members
 from sparsefed.local_cluster.launcher import LocalCluster, create_local_node
 from tests.support.etcd import (
     connect_etcd,

@@ -19,7 +19,7 @@ from sparsefed.cluster.health.writable_disk import watch_disk
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.node.single_copy import refuse_corrupt_database
 from sparsefed.cluster.node.stores import open_stores
-from sparsefed.cluster.services.member_service import run_member_service
+from sparsefed.cluster.services.member_process import run_member_service
 from sparsefed.cluster.services.supervisor import Service, _ensure_running
 from sparsefed.errors import InputError
 from sparsefed.storage import blob_directory

@@ -6,7 +6,7 @@ import errno
 import msgspec
 import pytest
 
-from sparsefed.cluster.etcd.administration import add_node
+from sparsefed.cluster.administration import add_node
 from sparsefed.cluster.node.membership import ADD_NODE_PATH, Membership, MembershipCache
 from sparsefed.cluster.node.registration import watch_membership
 from sparsefed.cluster.node.runtime import Node

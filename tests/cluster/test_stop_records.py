@@ -7,13 +7,13 @@ import signal
 
 import pytest
 
-from sparsefed.cluster.etcd import members as etcd_members
-from sparsefed.cluster.etcd.log import LogSummary
-from sparsefed.cluster.etcd.report_exchange import ReportExchange
-from sparsefed.cluster.etcd.run_marker import create_run_marker, is_log_of_last_run
-from sparsefed.cluster.etcd.stop_records import RecordTransfer, StopRecords
 from sparsefed.cluster.node.runtime import Node
-from sparsefed.cluster.services.member_service import MemberService
+from sparsefed.etcd import members as etcd_members
+from sparsefed.etcd.files.log import LogSummary
+from sparsefed.etcd.files.run_marker import create_run_marker, is_log_of_last_run
+from sparsefed.etcd.member_service import MemberService
+from sparsefed.etcd.start.report_exchange import ReportExchange
+from sparsefed.etcd.start.stop_records import RecordTransfer, StopRecords
 from sparsefed.storage.etcd_store import EtcdStore
 from sparsefed.storage.metadata import MetadataUnavailableError
 from tests.support.etcd import (

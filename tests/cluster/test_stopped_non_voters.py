@@ -6,7 +6,7 @@ import signal
 
 import pytest
 
-from sparsefed.cluster.etcd.administration import remove_node
+from sparsefed.cluster.administration import remove_node
 from tests.cluster.test_partial_sums import count_events
 from tests.support.etcd import create_local_cluster, kill_nodes
 from tests.support.polling import TIMEOUT_SECONDS, wait_until

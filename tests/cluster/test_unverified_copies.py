@@ -5,8 +5,8 @@ from contextlib import suppress
 
 import pytest
 
-from sparsefed.cluster.etcd.administration import start_without_voters
-from sparsefed.cluster.etcd.data_directory import _VERIFIED_LINK_NAME, is_database_verified
+from sparsefed.cluster.administration import start_without_voters
+from sparsefed.etcd.files.data_directory import _VERIFIED_LINK_NAME, is_database_verified
 from sparsefed.storage.etcd_store import EtcdStore
 from sparsefed.storage.metadata import MetadataUnavailableError
 from tests.cluster.test_database_copies import (

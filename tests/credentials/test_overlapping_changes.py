@@ -11,8 +11,8 @@ import pytest
 from msgspec.structs import replace
 
 from sparsefed.cli.operations import rotate
+from sparsefed.cluster.administration import lock_current_config
 from sparsefed.cluster.config.cluster_config import PeerService, load_config
-from sparsefed.cluster.etcd.administration import lock_current_config
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.rotation import shared_secrets
 from sparsefed.cluster.rotation.certificates import rotate_certificates

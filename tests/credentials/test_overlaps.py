@@ -6,9 +6,9 @@ from contextlib import ExitStack
 
 import pytest
 
+from sparsefed.cluster.administration import lock_current_config
 from sparsefed.cluster.config.cluster_config import TOKEN_VARIABLE, create_operator_client
 from sparsefed.cluster.config.credential_files import encode_secrets, read_secrets
-from sparsefed.cluster.etcd.administration import lock_current_config
 from sparsefed.cluster.rotation.shared_secrets import rotate_cluster_secret
 from sparsefed.coordinator.state import cluster_secrets
 from sparsefed.coordinator.state.records import ClusterSecrets, RetiredSecret

@@ -7,8 +7,8 @@ from unittest.mock import Mock
 import pytest
 from aetcd.rpc import rpc_pb2
 
-from sparsefed.cluster.etcd import compaction
 from sparsefed.cluster.node.runtime import Node
+from sparsefed.etcd import compaction
 from tests.support.etcd import (
     connect_etcd,
     create_local_cluster,

@@ -12,22 +12,22 @@ import pytest
 from aetcd.rpc import rpc_pb2
 
 from sparsefed.cluster.config.cluster_config import PeerService
-from sparsefed.cluster.etcd.database_file import (
-    REVISION_BUCKET,
-    CorruptDatabaseError,
-    check_database_file,
-    list_spans,
-)
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.coordinator.migration.split_keys import list_split_keys
-from sparsefed.storage.checksummed_store import FORMAT_KEY
-from sparsefed.storage.etcd_store import EtcdBackend, EtcdStore
-from sparsefed.storage.etcd_verification import (
+from sparsefed.etcd.comparison.verification import (
     CorruptMemberError,
     VerificationProgress,
     scrub_member,
     verify_learner,
 )
+from sparsefed.etcd.files.database_file import (
+    REVISION_BUCKET,
+    CorruptDatabaseError,
+    check_database_file,
+    list_spans,
+)
+from sparsefed.storage.checksummed_store import FORMAT_KEY
+from sparsefed.storage.etcd_store import EtcdBackend, EtcdStore
 from sparsefed.storage.metadata import Entry, MetadataUnavailableError, get_key_range
 from tests.support.corruption import flip_bits, truncate_etcd_log
 from tests.support.etcd import (

@@ -10,17 +10,18 @@ from itertools import pairwise
 import pytest
 from aetcd.rpc import rpc_pb2
 
-from sparsefed.cluster.etcd import database_file, monitor
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.coordinator.migration.devices import get_device_key
 from sparsefed.coordinator.migration.split_keys import list_split_keys
-from sparsefed.storage.etcd_history import is_history_outvoted
-from sparsefed.storage.etcd_store import EtcdStore
-from sparsefed.storage.etcd_verification import (
+from sparsefed.etcd import monitor
+from sparsefed.etcd.comparison.old_revisions import is_history_outvoted
+from sparsefed.etcd.comparison.verification import (
     CorruptMemberError,
     VerificationProgress,
     verify_learner,
 )
+from sparsefed.etcd.files import database_file
+from sparsefed.storage.etcd_store import EtcdStore
 from sparsefed.storage.metadata import ALL_KEYS, MetadataUnavailableError
 from tests.storage.test_etcd_integrity import Member, pause_process
 from tests.support.corruption import flip_bits
@@ -102,7 +103,7 @@ async def test_learner_keeps_its_progress_until_its_database_is_replaced(tmp_pat
 
 
 async def test_verification_resumes_after_faults_and_skips_no_key(cluster, monkeypatch):
-    monkeypatch.setattr("sparsefed.storage.etcd_verification._PAGE_SIZE", 8)
+    monkeypatch.setattr("sparsefed.etcd.comparison.verification._PAGE_SIZE", 8)
     keys = [f"test/{index:02}" for index in range(60)]
     async with connect_etcd(cluster) as client:
         store = EtcdStore(client)

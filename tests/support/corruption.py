@@ -5,7 +5,7 @@ import os
 
 from aetcd.rpc import rpc_pb2
 
-from sparsefed.cluster.etcd.process import FIXED_OPTIONS
+from sparsefed.etcd.process import FIXED_OPTIONS
 from tests.support.etcd import connect_etcd, retry_until_available
 
 # etcd keeps this many entries before its last snapshot, for slow members.

@@ -3,9 +3,9 @@
 import asyncio
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 
-from sparsefed.cluster.etcd.report_exchange import ReportExchange
 from sparsefed.cluster.node.peers import create_peer_session
 from sparsefed.cluster.node.runtime import Node
+from sparsefed.etcd.start.report_exchange import ReportExchange
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.storage.etcd_store import EtcdStore
 from sparsefed.storage.metadata import MetadataUnavailableError

@@ -12,20 +12,20 @@ from unittest import mock
 import numpy as np
 from aetcd.rpc import kv_pb2, rpc_pb2
 
-from sparsefed.cluster.etcd.database_file import (
+from sparsefed.cluster.node.checksummed_json import CorruptFileError
+from sparsefed.cluster.services.blob_maintenance import list_cluster_blobs
+from sparsefed.coordinator.devices.table import RecordTable
+from sparsefed.errors import InputError
+from sparsefed.etcd.files.database_file import (
     REVISION_BUCKET,
     CorruptDatabaseError,
     check_database_file,
     get_database_path,
     list_spans,
 )
-from sparsefed.cluster.etcd.history import read_history_times
-from sparsefed.cluster.etcd.log import CorruptLogError, summarize_log
-from sparsefed.cluster.etcd.process import FIXED_OPTIONS
-from sparsefed.cluster.node.checksummed_json import CorruptFileError
-from sparsefed.cluster.services.blob_maintenance import list_cluster_blobs
-from sparsefed.coordinator.devices.table import RecordTable
-from sparsefed.errors import InputError
+from sparsefed.etcd.files.history import read_history_times
+from sparsefed.etcd.files.log import CorruptLogError, summarize_log
+from sparsefed.etcd.process import FIXED_OPTIONS
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.local_cluster.local_node import LocalNode
 from sparsefed.simulation.run.bit_flips import BitFlip

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from sparsefed.cluster.etcd.administration import add_node, remove_node
+from sparsefed.cluster.administration import add_node, remove_node
 from sparsefed.local_cluster.faults import FaultInjector, Nodes
 from sparsefed.local_cluster.launcher import LocalCluster, create_local_node
 

@@ -13,11 +13,11 @@ import numpy as np
 
 from sparsefed.benchmark.device_table import Rows
 from sparsefed.benchmark.resources import ResourceMonitor
-from sparsefed.cluster.etcd.members import transfer_leadership
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.coordinator.models.records import VersionRecord
 from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.errors import InputError
+from sparsefed.etcd.members import transfer_leadership
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.operations.client import OperatorClient
 from sparsefed.operations.connection import ClusterUnavailableError

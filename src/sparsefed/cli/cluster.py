@@ -26,19 +26,19 @@ from sparsefed.cli.operations.rotate import (
     rotate_node_credentials,
 )
 from sparsefed.cli.options import add_config_argument
+from sparsefed.cluster.administration import (
+    add_node,
+    check_new_node,
+    lock_current_config,
+    remove_node,
+    start_without_voters,
+)
 from sparsefed.cluster.config.cluster_config import (
     CONFIG_FILE_NAME,
     ClusterConfig,
     NodeConfig,
     create_operator_client,
     load_config,
-)
-from sparsefed.cluster.etcd.administration import (
-    add_node,
-    check_new_node,
-    lock_current_config,
-    remove_node,
-    start_without_voters,
 )
 from sparsefed.errors import InputError
 from sparsefed.files import create_directory, write_with_cleanup

@@ -22,9 +22,9 @@ from sparsefed.cluster.config.cluster_config import (
     create_operator_client,
 )
 from sparsefed.cluster.config.creation import create_cluster
-from sparsefed.cluster.etcd.members import fetch_member_status, get_peer_url, list_members
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.errors import InputError
+from sparsefed.etcd.members import fetch_member_status, get_peer_url, list_members
 from sparsefed.local_cluster.local_node import LocalNode
 from sparsefed.local_cluster.partition_proxy import PartitionProxy
 from sparsefed.local_cluster.ports import LOOPBACK_HOST, create_node_config, reserve_port_block

@@ -46,9 +46,9 @@ def acknowledge_before_write_quorum():
 
 
 def vote_with_old_disk():
-    from sparsefed.cluster.etcd.process import EtcdStart
+    from sparsefed.etcd.process import EtcdStart
 
-    @wrap_function("cluster.services.member_service", "MemberService._wait_for_start")
+    @wrap_function("etcd.member_service", "MemberService._wait_for_start")
     async def start_from_own_disk(original, self):
         if self._read_disk()[0]:
             return EtcdStart({self._node.name: self._peer_url})

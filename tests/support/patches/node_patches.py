@@ -11,20 +11,15 @@ import psutil
 from aiohttp.web_protocol import RequestHandler
 from OpenSSL import SSL
 
-from sparsefed.cluster.etcd import (
-    compaction,
-    database_records,
-    members,
-    monitor,
-    report_exchange,
-    versions,
-)
-from sparsefed.cluster.etcd.process import FIXED_OPTIONS
 from sparsefed.cluster.health.comparison import SampleWindow
 from sparsefed.cluster.node import runtime
-from sparsefed.cluster.services.empty_starts import EmptyStarts
 from sparsefed.coordinator.gateway import selection
 from sparsefed.coordinator.gateway.admission import Admission
+from sparsefed.etcd import compaction, members, monitor, versions
+from sparsefed.etcd.files import database_records
+from sparsefed.etcd.process import FIXED_OPTIONS
+from sparsefed.etcd.start import report_exchange
+from sparsefed.etcd.start.empty_starts import EmptyStarts
 from sparsefed.network import http_server, tls_stream
 from sparsefed.operations.changes import routes
 from sparsefed.protocol.messages import CheckIn, Reason

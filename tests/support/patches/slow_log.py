@@ -3,7 +3,7 @@
 import time
 from pathlib import Path
 
-from sparsefed.cluster.services import member_service
+from sparsefed.etcd import member_service
 
 
 def delay_log_summary(trigger_path, delay_seconds):

@@ -13,7 +13,8 @@ from sparsefed.protocol.messages import CheckIn, ShellProgress
 
 _SITE = "metered"
 _DAILY_BYTES = 20_000
-_MAXIMUM_REQUEST_COUNT = 200
+# A download of a model with few versions is charged only about 80 bytes.
+_MAXIMUM_REQUEST_COUNT = _DAILY_BYTES // 40
 
 
 class GreedyDevice:

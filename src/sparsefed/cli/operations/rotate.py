@@ -9,8 +9,8 @@ from datetime import UTC, datetime
 from functools import partial
 
 from sparsefed.cli.options import add_config_argument
+from sparsefed.cluster.administration import lock_config, lock_current_config
 from sparsefed.cluster.config.cluster_config import TOKEN_VARIABLE, ClusterConfig
-from sparsefed.cluster.etcd.administration import lock_config, lock_current_config
 from sparsefed.cluster.rotation.certificates import prepare_rotation, rotate_certificates
 from sparsefed.cluster.rotation.shared_secrets import rotate_cluster_secret, rotate_operator_token
 from sparsefed.errors import InputError

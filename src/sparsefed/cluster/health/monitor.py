@@ -9,7 +9,6 @@ import msgspec
 import structlog
 
 from sparsefed.cluster.config.cluster_config import NodeConfig
-from sparsefed.cluster.etcd.members import transfer_leadership
 from sparsefed.cluster.health.baselines import Baselines
 from sparsefed.cluster.health.comparison import (
     SLOW_SECONDS,
@@ -31,6 +30,7 @@ from sparsefed.cluster.health.reachability import wait_for_blob_quorum
 from sparsefed.cluster.node.life_cycle import Event, Phase
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.node.stores import ReplicatedStores
+from sparsefed.etcd.members import transfer_leadership
 from sparsefed.storage.blobs import BlobData
 from sparsefed.storage.metadata import MetadataUnavailableError
 

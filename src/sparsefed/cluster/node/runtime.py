@@ -14,7 +14,6 @@ from aiohttp import web
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig, Listener, NodeConfig, PeerService
 from sparsefed.cluster.config.tls import compute_certificate_digest, create_server_context
-from sparsefed.cluster.etcd.data_directory import is_database_verified, read_database_inode
 from sparsefed.cluster.node.encrypted_credentials import StorageKeys
 from sparsefed.cluster.node.life_cycle import RECOVERED_PHASES, Event, LifeCycle, Phase
 from sparsefed.cluster.node.membership import MembershipCache
@@ -25,6 +24,7 @@ from sparsefed.cluster.node.peers import (
 )
 from sparsefed.coordinator.devices.table import RecordTable
 from sparsefed.coordinator.state.context import get_table_directory
+from sparsefed.etcd.files.data_directory import is_database_verified, read_database_inode
 from sparsefed.network.http_server import serve_http
 from sparsefed.network.listening import create_server_socket
 from sparsefed.operations.authentication import PUBLIC_PATHS
@@ -68,7 +68,7 @@ class NodeState(ctypes.Structure):
         ("repaired_revision", ctypes.c_int64),
         ("missing_blob_count", ctypes.c_int64),
         ("scrub_count", ctypes.c_int64),
-        # Identify the run of etcd that has no stop record yet. See etcd/run_marker.py.
+        # Identify the run of etcd that has no stop record yet. See etcd/files/run_marker.py.
         ("etcd_marker_time_ns", ctypes.c_int64),
         ("etcd_commit_index", ctypes.c_int64),
         # That of a verified database whose hard link could not be created.

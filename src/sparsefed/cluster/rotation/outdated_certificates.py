@@ -14,10 +14,10 @@ from cryptography import x509
 
 from sparsefed.cluster.config.cluster_config import NodeConfig, PeerService
 from sparsefed.cluster.config.tls import create_member_check_context
-from sparsefed.cluster.etcd.report_exchange import REPORT_PATH
 from sparsefed.cluster.node.peers import TIMEOUT_SECONDS, call_peer, create_peer_session
 from sparsefed.cluster.node.registration import stop_removed_node
 from sparsefed.cluster.node.runtime import REASON_BYTES, Node
+from sparsefed.etcd.start.report_exchange import REPORT_PATH
 from sparsefed.operations.authentication import MEMBER_CHECK_PATH
 
 _CHECK_SECONDS = 2.0

@@ -8,7 +8,6 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from sparsefed.cluster.config.cluster_config import VOTER_COUNTS, NodeConfig, check_nodes
-from sparsefed.cluster.etcd import members as etcd_members
 from sparsefed.cluster.node.membership import (
     ADD_NODE_PATH,
     MEMBERSHIP_PATH,
@@ -19,9 +18,10 @@ from sparsefed.cluster.node.membership import (
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.node.status import fetch_status
 from sparsefed.cluster.node.stores import ReplicatedStores, read_membership
-from sparsefed.cluster.services.etcd_voters import list_voting_names
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
 from sparsefed.errors import InputError
+from sparsefed.etcd import members as etcd_members
+from sparsefed.etcd.comparison.voters import list_voting_names
 from sparsefed.operations.authentication import MEMBER_CHECK_PATH
 from sparsefed.operations.change_guard import ChangeGuard, guard_change
 from sparsefed.operations.json_bodies import create_json_response, read_json_body

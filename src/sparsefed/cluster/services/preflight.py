@@ -12,12 +12,12 @@ from typing import get_args
 from sparsefed.cluster.config.cluster_config import CONFIG_FILE_NAME, Listener, PeerService
 from sparsefed.cluster.config.credential_files import report_corruption
 from sparsefed.cluster.config.tls import create_server_context
-from sparsefed.cluster.etcd.versions import check_etcd_version
 from sparsefed.cluster.node.disk_identity import claim_data_directory
 from sparsefed.cluster.node.membership import describe_refused_edit
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.node.single_copy import refuse_corrupt_database
 from sparsefed.errors import InputError
+from sparsefed.etcd.versions import check_etcd_version
 from sparsefed.files import delete_matching_temporary_files, sync_parent_directory
 from sparsefed.network.listening import create_server_socket
 from sparsefed.network.tls_stream import check_openssl_version

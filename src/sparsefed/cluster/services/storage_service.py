@@ -9,7 +9,6 @@ import msgspec
 
 from sparsefed.cluster.config.cluster_config import PeerService
 from sparsefed.cluster.config.tls import create_blob_context
-from sparsefed.cluster.etcd.witness import serve_witness_record
 from sparsefed.cluster.health.monitor import HealthMonitor
 from sparsefed.cluster.health.writable_disk import watch_disk
 from sparsefed.cluster.node.current_model import load_current_model
@@ -21,11 +20,12 @@ from sparsefed.cluster.node.status import get_local_status
 from sparsefed.cluster.node.stores import ReplicatedStores, SingleNodeStores, open_stores
 from sparsefed.cluster.rotation.outdated_certificates import report_outdated_certificates
 from sparsefed.cluster.services.blob_maintenance import maintain_blobs, maintain_local_blobs
-from sparsefed.cluster.services.etcd_voters import compare_members_periodically
 from sparsefed.cluster.services.table_maintenance import maintain_table
 from sparsefed.coordinator.devices.log import RecordLog
 from sparsefed.coordinator.leader.merge import compile_merge
 from sparsefed.coordinator.leader.partial_sum_service import PartialSumService
+from sparsefed.etcd.comparison.voters import compare_members_periodically
+from sparsefed.etcd.start.witness import serve_witness_record
 from sparsefed.storage.blob_transport import Frame, FrameType, serve_requests
 from sparsefed.storage.blobs import BlobData
 from sparsefed.storage.scrubbing import read_all_entries, repeat_check

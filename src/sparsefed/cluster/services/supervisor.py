@@ -28,7 +28,7 @@ from sparsefed.aggregation.validation import compile_validation
 from sparsefed.cluster.node.life_cycle import RUNNING_PHASES, Event, Phase
 from sparsefed.cluster.node.runtime import FatalNodeError, Node
 from sparsefed.cluster.services.coordinator_services import run_controller, run_gateway
-from sparsefed.cluster.services.member_service import run_member_service
+from sparsefed.cluster.services.member_process import run_member_service
 from sparsefed.cluster.services.storage_service import run_storage_service
 from sparsefed.coordinator.devices.log import get_lock_path
 from sparsefed.coordinator.downloads.differences import compile_differences

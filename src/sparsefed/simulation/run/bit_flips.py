@@ -13,8 +13,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from sparsefed.cluster.etcd.database_file import REVISION_BUCKET, CorruptDatabaseError, list_spans
 from sparsefed.coordinator.devices.log_format import BATCH_KIND, TABLE_KIND
+from sparsefed.etcd.files.database_file import REVISION_BUCKET, CorruptDatabaseError, list_spans
 
 _ANY_BYTE_SHARE = 0.1
 # Of each kind of file: a directory's name, or else a file's. Other kinds have the weight 1.

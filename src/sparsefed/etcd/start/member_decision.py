@@ -19,7 +19,7 @@ from collections.abc import Callable, Mapping, Sequence
 from enum import Enum, auto
 from typing import NamedTuple
 
-from sparsefed.cluster.etcd.cold_start import Logs, needs_promotion_commit, plan_cold_start
+from sparsefed.etcd.start.cold_start import Logs, needs_promotion_commit, plan_cold_start
 
 # Some damage shows only when etcd exits with an error, although its disk can be written.
 MAXIMUM_FAILED_START_COUNT = 2

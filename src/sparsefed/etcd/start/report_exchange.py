@@ -15,19 +15,6 @@ import aiohttp
 from aiohttp import web
 
 from sparsefed.cluster.config.cluster_config import NodeConfig, PeerService
-from sparsefed.cluster.etcd.cold_start import Logs
-from sparsefed.cluster.etcd.history import History
-from sparsefed.cluster.etcd.log import LogSummary
-from sparsefed.cluster.etcd.reports import (
-    HistoryConflictError,
-    Report,
-    Reports,
-    WitnessRecord,
-    select_logs,
-    select_membership,
-)
-from sparsefed.cluster.etcd.stop_records import RecordTransfer, StopRecords
-from sparsefed.cluster.etcd.versions import get_local_version
 from sparsefed.cluster.node.peers import (
     CONNECTION_TIMEOUT_SECONDS,
     TIMEOUT_SECONDS,
@@ -35,6 +22,19 @@ from sparsefed.cluster.node.peers import (
     call_peer,
 )
 from sparsefed.cluster.node.runtime import Node
+from sparsefed.etcd.files.history import History
+from sparsefed.etcd.files.log import LogSummary
+from sparsefed.etcd.start.cold_start import Logs
+from sparsefed.etcd.start.reports import (
+    HistoryConflictError,
+    Report,
+    Reports,
+    WitnessRecord,
+    select_logs,
+    select_membership,
+)
+from sparsefed.etcd.start.stop_records import RecordTransfer, StopRecords
+from sparsefed.etcd.versions import get_local_version
 from sparsefed.operations.json_bodies import create_json_response, read_json_body
 
 REPORT_PATH = "/v1/report"

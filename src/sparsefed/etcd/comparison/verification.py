@@ -20,14 +20,7 @@ from typing import Any, NoReturn, Protocol
 import structlog
 from aetcd.rpc import rpc_pb2
 
-from sparsefed.storage.checksummed_store import get_content, is_damaged
-from sparsefed.storage.etcd_client import (
-    PROBE_REQUEST,
-    READ_TIMEOUT_SECONDS,
-    EtcdClient,
-    EtcdEndpoint,
-)
-from sparsefed.storage.etcd_disputes import (
+from sparsefed.etcd.comparison.disputes import (
     Copy,
     Dispute,
     has_incomplete_revision,
@@ -35,7 +28,14 @@ from sparsefed.storage.etcd_disputes import (
     has_skipped_revisions,
     has_skipped_writes,
 )
-from sparsefed.storage.etcd_history import is_history_outvoted
+from sparsefed.etcd.comparison.old_revisions import is_history_outvoted
+from sparsefed.storage.checksummed_store import get_content, is_damaged
+from sparsefed.storage.etcd_client import (
+    PROBE_REQUEST,
+    READ_TIMEOUT_SECONDS,
+    EtcdClient,
+    EtcdEndpoint,
+)
 from sparsefed.storage.etcd_store import RANGE_TIMEOUT_SECONDS, EtcdStore
 from sparsefed.storage.metadata import (
     CorruptMetadataError,
@@ -266,40 +266,44 @@ class _Verification:
             elif own_revision < min(revisions.values()):
                 peer = max(revisions, key=revisions.__getitem__)
                 own_revision = await _fetch_learner_revision(member, peer)
-        opponents = [peer for peer, revision in revisions.items() if revision > own_revision]
-        is_behind = bool(opponents)
+        differing_peers = [peer for peer, revision in revisions.items() if revision > own_revision]
+        is_behind = bool(differing_peers)
         if own_revision > highest_revision:
             probes = await _call_peers(revisions, PROBE_REQUEST, READ_TIMEOUT_SECONDS, 1)
             revisions = {peer: probe.header.revision for peer, probe in probes.items()}
-            opponents = [peer for peer, revision in revisions.items() if revision < own_revision]
+            differing_peers = [
+                peer for peer, revision in revisions.items() if revision < own_revision
+            ]
         common_revision: int = min(own_revision, *revisions.values())
-        if not opponents:
+        if not differing_peers:
             return common_revision
         addresses = await self._witnesses.list_verified_addresses()
-        supporters = [member, *(revisions.keys() - opponents)]
-        margin = _count_witnesses(opponents, addresses) - _count_witnesses(supporters, addresses)
+        agreeing_members = [member, *(revisions.keys() - differing_peers)]
+        margin = _count_witnesses(differing_peers, addresses) - _count_witnesses(
+            agreeing_members, addresses
+        )
         is_refuted = False
         # Each revision takes a log entry, so one peer is enough to refute a much higher one.
         if margin == 0 and not is_behind:
-            is_refuted = own_revision > (await _fetch_status(opponents[0])).raftIndex
-        if margin == 0 and not is_refuted and self._is_replaceable(supporters, addresses):
+            is_refuted = own_revision > (await _fetch_status(differing_peers[0])).raftIndex
+        if margin == 0 and not is_refuted and self._is_replaceable(agreeing_members, addresses):
             is_refuted = (
                 is_behind
                 or await has_skipped_revisions(member, range(common_revision, own_revision + 1))
-            ) and await self._check_databases(opponents)
+            ) and await self._check_databases(differing_peers)
         if margin > 0 or is_refuted:
             raise CorruptMemberError(
-                f"its revision is {own_revision}, not {revisions[opponents[0]]}"
+                f"its revision is {own_revision}, not {revisions[differing_peers[0]]}"
             )
         self._has_revision_tie |= margin == 0
         return common_revision
 
     def _is_replaceable(
-        self, supporters: Iterable[EtcdEndpoint], verified_addresses: Collection[str]
+        self, agreeing_members: Iterable[EtcdEndpoint], verified_addresses: Collection[str]
     ) -> bool:
         """Return True for a learner, after a crash, or for a copy that no verified file backs."""
         return self._role is not _Role.VOTER or all(
-            endpoint.address not in verified_addresses for endpoint in supporters
+            endpoint.address not in verified_addresses for endpoint in agreeing_members
         )
 
     async def _resolve_differences(self, pages: Mapping[EtcdEndpoint, Any]) -> None:
@@ -356,27 +360,27 @@ class _Verification:
 
     async def _resolve_disputes(self, revision: int) -> NoReturn:
         """Raise CorruptMemberError if the member has lost records that intact files have."""
-        opponents = {dispute.opponent for dispute in self._disputes}
+        differing_peers = {dispute.other_member for dispute in self._disputes}
         # Each check also starts the repair of a member that fails it.
-        is_intact, are_opponents_intact = await asyncio.gather(
-            self._check_databases([self._member]), self._check_databases(opponents)
+        is_intact, are_others_intact = await asyncio.gather(
+            self._check_databases([self._member]), self._check_databases(differing_peers)
         )
         subject = repr(self._disputes[0].key) if self._disputes else "the revision"
-        if is_intact and are_opponents_intact:
+        if is_intact and are_others_intact:
             if self._disputes and await self._has_lost_records(revision):
                 raise CorruptMemberError(f"it lacks a change, and differs at {subject}")
             _logger.warning("etcd_members_disagree", subject=subject)
         raise MetadataUnavailableError(f"the etcd members disagree on {subject}")
 
     async def _has_lost_records(self, revision: int) -> bool:
-        member, opponent = self._member, self._disputes[0].opponent
+        member, other_member = self._member, self._disputes[0].other_member
         keys = [dispute.key for dispute in self._disputes]
         if all(dispute.is_replaceable for dispute in self._disputes) and (
-            await has_skipped_writes(member, opponent)
+            await has_skipped_writes(member, other_member)
             or await has_only_lost_records(member, self._disputes, revision)
         ):
             return True
-        return await has_incomplete_revision(member, opponent, keys, revision)
+        return await has_incomplete_revision(member, other_member, keys, revision)
 
     async def _check_databases(self, endpoints: Iterable[EtcdEndpoint]) -> bool:
         checks = [self._witnesses.check_database(endpoint.address) for endpoint in endpoints]

@@ -11,8 +11,8 @@ import msgspec
 from aetcd.rpc import rpc_pb2
 
 from sparsefed.cluster.config.cluster_config import NodeConfig, PeerService
-from sparsefed.cluster.etcd.versions import EtcdVersion, parse_version
 from sparsefed.cluster.node.peers import call_peer, get_origin
+from sparsefed.etcd.versions import EtcdVersion, parse_version
 from sparsefed.storage.etcd_client import READ_TIMEOUT_SECONDS, EtcdClient
 from sparsefed.storage.metadata import MetadataUnavailableError
 

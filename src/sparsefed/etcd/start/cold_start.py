@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from sparsefed.cluster.etcd.log import LogSummary
+from sparsefed.etcd.files.log import LogSummary
 
 Logs = Mapping[str, LogSummary]
 """By node name. All must be of one history."""

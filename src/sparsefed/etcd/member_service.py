@@ -1,4 +1,4 @@
-"""The process that keeps a voter's etcd member running, and never from an old disk.
+"""Keeps a voter's etcd member running, and never from an old disk.
 
 It repeats three stages: it reports the stopped member's log to the other voters, it waits until
 member_decision.py allows a start, and it runs etcd until that exits or its monitor stops it.
@@ -6,64 +6,47 @@ member_decision.py allows a start, and it runs etcd until that exits or its moni
 
 import asyncio
 import time
-from contextlib import AsyncExitStack, suppress
+from contextlib import suppress
 from dataclasses import dataclass
 
 import aiohttp
 import structlog
 
-from sparsefed.cluster.etcd import members as etcd_members
-from sparsefed.cluster.etcd.cold_start import Logs, is_new_cluster, plan_cold_start
-from sparsefed.cluster.etcd.data_directory import (
+from sparsefed.cluster.node.checksummed_json import CorruptFileError
+from sparsefed.cluster.node.membership import Membership
+from sparsefed.cluster.node.runtime import Node
+from sparsefed.etcd import members as etcd_members
+from sparsefed.etcd.comparison.database_witnesses import DatabaseWitnesses, is_witness_missing
+from sparsefed.etcd.files.data_directory import (
     adopt_unmarked_database,
     check_free_space,
     is_replacement_pending,
     roll_back_replacement,
 )
-from sparsefed.cluster.etcd.database_witnesses import DatabaseWitnesses, is_witness_missing
-from sparsefed.cluster.etcd.history import History, read_history
-from sparsefed.cluster.etcd.log import (
+from sparsefed.etcd.files.history import History, read_history
+from sparsefed.etcd.files.log import (
     CorruptLogError,
     LogSummary,
     commit_membership_changes,
     summarize_log,
     sync_log,
 )
-from sparsefed.cluster.etcd.log_scrub import find_damage
-from sparsefed.cluster.etcd.monitor import MemberMonitor, StopCause
-from sparsefed.cluster.etcd.process import EtcdStart, run_etcd
-from sparsefed.cluster.etcd.report_exchange import ReportExchange
-from sparsefed.cluster.etcd.reports import HistoryConflictError
-from sparsefed.cluster.etcd.run_marker import (
+from sparsefed.etcd.files.log_scrub import find_damage
+from sparsefed.etcd.files.run_marker import (
     clear_run_marker,
     create_run_marker,
     is_log_of_last_run,
 )
-from sparsefed.cluster.etcd.unready_reasons import (
-    describe_disk_errors,
-    describe_history_conflict,
-    describe_missing_quorum,
-    describe_removal,
-    describe_unsafe_logs,
-    describe_unverified_copy,
-)
-from sparsefed.cluster.etcd.versions import (
-    EtcdVersion,
-    check_cluster_version,
-    get_local_version,
-    read_cluster_version,
-)
-from sparsefed.cluster.node.checksummed_json import CorruptFileError
-from sparsefed.cluster.node.membership import Membership
-from sparsefed.cluster.node.peers import create_peer_session
-from sparsefed.cluster.node.runtime import Node
-from sparsefed.cluster.services.empty_starts import (
+from sparsefed.etcd.monitor import MemberMonitor, StopCause
+from sparsefed.etcd.process import EtcdStart, run_etcd
+from sparsefed.etcd.start.cold_start import Logs, is_new_cluster, plan_cold_start
+from sparsefed.etcd.start.empty_starts import (
     DISK_RETRY_SECONDS,
     POLL_SECONDS,
     DiskError,
     EmptyStarts,
 )
-from sparsefed.cluster.services.member_decision import (
+from sparsefed.etcd.start.member_decision import (
     MAXIMUM_FAILED_START_COUNT,
     TRANSITIONS,
     Facts,
@@ -71,7 +54,22 @@ from sparsefed.cluster.services.member_decision import (
     is_start_impossible,
     select_step,
 )
-from sparsefed.cluster.services.shared_secret import create_secret_route
+from sparsefed.etcd.start.report_exchange import ReportExchange
+from sparsefed.etcd.start.reports import HistoryConflictError
+from sparsefed.etcd.start.unready_reasons import (
+    describe_disk_errors,
+    describe_history_conflict,
+    describe_missing_quorum,
+    describe_removal,
+    describe_unsafe_logs,
+    describe_unverified_copy,
+)
+from sparsefed.etcd.versions import (
+    EtcdVersion,
+    check_cluster_version,
+    get_local_version,
+    read_cluster_version,
+)
 from sparsefed.storage.etcd_client import EtcdClient
 from sparsefed.storage.etcd_store import EtcdStore
 from sparsefed.storage.metadata import MetadataUnavailableError
@@ -97,21 +95,6 @@ class _Wait:
     is_in_cold_start: bool = False
     is_still_voter: bool = False
     rejoin_error: str = ""
-
-
-async def run_member_service(node: Node) -> None:
-    async with AsyncExitStack() as stack:
-        session = await stack.enter_async_context(
-            create_peer_session(node.cluster_config, node.name)
-        )
-        exchange = ReportExchange(node, session)
-        witnesses = DatabaseWitnesses(node, session, exchange.list_possible_voters)
-        routes = [*exchange.list_routes(), *witnesses.list_routes(), create_secret_route(node)]
-        await stack.enter_async_context(node.serve_reports(routes))
-        client = node.create_etcd_client(list_voters=exchange.list_possible_voters)
-        client.accepts_sole_voter = True  # Otherwise no second voter could ever join it.
-        stack.push_async_callback(client.aclose)
-        await MemberService(node, client, session, exchange, witnesses).run()
 
 
 class MemberService:

@@ -6,10 +6,10 @@ from typing import Literal
 import msgspec
 
 from sparsefed.cluster.config.cluster_config import VOTER_COUNTS
-from sparsefed.cluster.etcd.cold_start import Logs
-from sparsefed.cluster.etcd.history import History, select_history_holders
-from sparsefed.cluster.etcd.log import LogSummary
 from sparsefed.cluster.node.membership import Membership
+from sparsefed.etcd.files.history import History, select_history_holders
+from sparsefed.etcd.files.log import LogSummary
+from sparsefed.etcd.start.cold_start import Logs
 
 
 class Report(msgspec.Struct, kw_only=True):

@@ -8,19 +8,19 @@ import time
 from contextlib import suppress
 from typing import NoReturn
 
-from sparsefed.cluster.etcd.applied_index import check_applied_index
-from sparsefed.cluster.etcd.compaction_revisions import check_compaction_revisions
-from sparsefed.cluster.etcd.database_file import (
+from sparsefed.cluster.node.checksummed_json import CorruptFileError
+from sparsefed.cluster.node.runtime import Node
+from sparsefed.etcd.comparison.verification import CorruptMemberError
+from sparsefed.etcd.files.applied_index import check_applied_index
+from sparsefed.etcd.files.compaction_revisions import check_compaction_revisions
+from sparsefed.etcd.files.database_file import (
     CorruptDatabaseError,
     check_database_file,
     get_database_path,
     read_applied_index,
 )
-from sparsefed.cluster.etcd.history import read_history_times
-from sparsefed.cluster.etcd.log import CorruptLogError, summarize_log
-from sparsefed.cluster.node.checksummed_json import CorruptFileError
-from sparsefed.cluster.node.runtime import Node
-from sparsefed.storage.etcd_verification import CorruptMemberError
+from sparsefed.etcd.files.history import read_history_times
+from sparsefed.etcd.files.log import CorruptLogError, summarize_log
 from sparsefed.storage.scrubbing import MINIMUM_INTERVAL_SECONDS
 
 RECHECK_SECONDS = 2.0

@@ -13,12 +13,12 @@ from pathlib import Path
 
 import msgspec
 
-from sparsefed.cluster.etcd.database_file import get_database_path, search_file
-from sparsefed.cluster.etcd.log import read_cluster_id
 from sparsefed.cluster.node.checksummed_json import read_checksummed_json, write_checksummed_json
 from sparsefed.coordinator.fleet.keys import RESTORE_KEY
 from sparsefed.coordinator.models.keys import EPOCH_KEY
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
+from sparsefed.etcd.files.database_file import get_database_path, search_file
+from sparsefed.etcd.files.log import read_cluster_id
 from sparsefed.storage.checksummed_store import MAGIC
 
 _FILE_NAME = "history.json"

@@ -10,17 +10,17 @@ from typing import Any
 
 from aetcd.rpc import rpc_pb2
 
-from sparsefed.cluster.etcd.database_file import (
+from sparsefed.etcd.files.database_file import (
     read_applied_index,
     read_compacted_revision,
     search_bucket,
 )
-from sparsefed.cluster.etcd.database_records import (
+from sparsefed.etcd.files.database_records import (
     CorruptDatabaseError,
     RecordChecker,
     RevisionWrites,
 )
-from sparsefed.cluster.etcd.log import read_last_requests
+from sparsefed.etcd.files.log import read_last_requests
 
 # Fields of etcd's InternalRaftRequest.
 _PUT_FIELD, _TRANSACTION_FIELD, _ALARM_FIELD = 4, 6, 10

@@ -17,8 +17,8 @@ from itertools import islice, pairwise
 from pathlib import Path
 from typing import BinaryIO, NamedTuple, TypeVar
 
-from sparsefed.cluster.etcd.database_records import CorruptDatabaseError as CorruptDatabaseError
-from sparsefed.cluster.etcd.database_records import RecordChecker
+from sparsefed.etcd.files.database_records import CorruptDatabaseError as CorruptDatabaseError
+from sparsefed.etcd.files.database_records import RecordChecker
 
 _PAGE_HEADER = struct.Struct("<QHH4x")  # Number, flags, element count.
 _META = struct.Struct("<24xI4xQ24xQ")  # Page size, root page, transaction.

@@ -6,7 +6,7 @@ from typing import Any
 import structlog
 from aetcd.rpc import rpc_pb2
 
-from sparsefed.cluster.etcd.members import MemberStatus, fetch_member_status
+from sparsefed.etcd.members import MemberStatus, fetch_member_status
 from sparsefed.storage.etcd_client import WRITE_TIMEOUT_SECONDS, EtcdClient
 from sparsefed.storage.metadata import MetadataUnavailableError
 

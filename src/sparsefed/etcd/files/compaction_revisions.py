@@ -7,12 +7,12 @@ from pathlib import Path
 
 from aetcd.rpc import rpc_pb2
 
-from sparsefed.cluster.etcd.database_file import (
+from sparsefed.etcd.files.database_file import (
     read_compacted_revision,
     read_finished_compaction_revision,
 )
-from sparsefed.cluster.etcd.database_records import CorruptDatabaseError, RecordChecker
-from sparsefed.cluster.etcd.log import read_last_requests
+from sparsefed.etcd.files.database_records import CorruptDatabaseError, RecordChecker
+from sparsefed.etcd.files.log import read_last_requests
 
 # A field of etcd's InternalRaftRequest.
 _COMPACTION_FIELD = 7

@@ -9,20 +9,20 @@ import aiohttp
 from aiohttp import web
 
 from sparsefed.cluster.config.cluster_config import NodeConfig, PeerService
-from sparsefed.cluster.etcd.data_directory import (
+from sparsefed.cluster.node.peers import VERIFIED_PATH, call_peer, fetch_verification
+from sparsefed.cluster.node.runtime import Node, VoterSource
+from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
+from sparsefed.etcd.comparison.verification import CorruptMemberError
+from sparsefed.etcd.files.data_directory import (
     is_database_verified,
     mark_database_verified,
     read_database_inode,
 )
-from sparsefed.cluster.etcd.log_scrub import find_damage
-from sparsefed.cluster.node.peers import VERIFIED_PATH, call_peer, fetch_verification
-from sparsefed.cluster.node.runtime import Node, VoterSource
-from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
+from sparsefed.etcd.files.log_scrub import find_damage
 from sparsefed.operations.json_bodies import create_json_response
 from sparsefed.storage.etcd_client import EtcdClient
 from sparsefed.storage.etcd_copies import UnverifiedCopyError, Verification
 from sparsefed.storage.etcd_store import EtcdStore
-from sparsefed.storage.etcd_verification import CorruptMemberError
 
 _CHECK_PATH = "/v1/database/check"
 _CHECK_TIMEOUT_SECONDS = 300.0

@@ -21,8 +21,6 @@ from sparsefed.cluster.config.cluster_config import (
     save_config,
     save_nodes,
 )
-from sparsefed.cluster.etcd.report_exchange import EXCLUSIONS_PATH, REPORT_PATH
-from sparsefed.cluster.etcd.reports import Report, select_membership
 from sparsefed.cluster.node.membership import (
     ADD_NODE_PATH,
     MEMBERSHIP_PATH,
@@ -34,6 +32,8 @@ from sparsefed.cluster.node.peers import CONNECTION_TIMEOUT_SECONDS, call_peer, 
 from sparsefed.cluster.rotation.certificates import issue_current_certificates, register_authorities
 from sparsefed.cluster.rotation.shared_secrets import recover_operator_token
 from sparsefed.errors import InputError
+from sparsefed.etcd.start.report_exchange import EXCLUSIONS_PATH, REPORT_PATH
+from sparsefed.etcd.start.reports import Report, select_membership
 from sparsefed.operations.connection import UnknownRouteError
 
 POLL_SECONDS = 0.2

@@ -17,8 +17,8 @@ from sparsefed.cluster.config.cluster_config import (
     PeerService,
     format_address,
 )
-from sparsefed.cluster.etcd.versions import find_etcd
 from sparsefed.cluster.node.peers import get_origin
+from sparsefed.etcd.versions import find_etcd
 from sparsefed.process.parent_death import wrap_with_parent_death_signal
 from sparsefed.process.watchdog import watch_cpu_time
 from sparsefed.storage.metadata import MAXIMUM_OPERATION_COUNT

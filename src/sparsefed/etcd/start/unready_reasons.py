@@ -2,9 +2,9 @@
 
 from collections.abc import Iterable, Sequence
 
-from sparsefed.cluster.etcd.cold_start import Logs, plan_cold_start
-from sparsefed.cluster.etcd.report_exchange import ReportExchange
-from sparsefed.cluster.etcd.reports import HistoryConflictError, Reports
+from sparsefed.etcd.start.cold_start import Logs, plan_cold_start
+from sparsefed.etcd.start.report_exchange import ReportExchange
+from sparsefed.etcd.start.reports import HistoryConflictError, Reports
 
 _LOST_DISKS_REMEDY = (
     "An operator must bring back the other disks. If that is impossible, keep the current data "

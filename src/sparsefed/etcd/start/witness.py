@@ -7,8 +7,6 @@ from typing import NoReturn
 from aiohttp import web
 
 from sparsefed.cluster.config.cluster_config import PeerService
-from sparsefed.cluster.etcd.report_exchange import REPORT_PATH, WITNESS_PATH
-from sparsefed.cluster.etcd.reports import Report, WitnessRecord
 from sparsefed.cluster.node.checksummed_json import (
     CorruptFileError,
     read_checksummed_json,
@@ -16,6 +14,8 @@ from sparsefed.cluster.node.checksummed_json import (
 )
 from sparsefed.cluster.node.peers import call_peer, create_peer_session
 from sparsefed.cluster.node.runtime import Node
+from sparsefed.etcd.start.report_exchange import REPORT_PATH, WITNESS_PATH
+from sparsefed.etcd.start.reports import Report, WitnessRecord
 from sparsefed.operations.json_bodies import create_json_response
 
 _POLL_SECONDS = 5.0

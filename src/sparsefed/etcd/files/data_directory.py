@@ -11,8 +11,8 @@ import tempfile
 from contextlib import suppress
 from pathlib import Path
 
-from sparsefed.cluster.etcd.database_file import get_database_path
-from sparsefed.cluster.etcd.history import save_start_time
+from sparsefed.etcd.files.database_file import get_database_path
+from sparsefed.etcd.files.history import save_start_time
 from sparsefed.files import sync_directory
 
 # etcd preallocates its current log file and the next one, and grows its database in steps.

@@ -10,8 +10,8 @@ from typing import NamedTuple
 
 from aetcd.rpc import rpc_pb2
 
+from sparsefed.etcd.comparison.old_revisions import map_events
 from sparsefed.storage.etcd_client import PROBE_REQUEST, READ_TIMEOUT_SECONDS, EtcdEndpoint
-from sparsefed.storage.etcd_history import map_events
 from sparsefed.storage.etcd_store import RANGE_TIMEOUT_SECONDS
 from sparsefed.storage.metadata import MAXIMUM_OPERATION_COUNT, MetadataUnavailableError
 
@@ -25,7 +25,7 @@ class Dispute(NamedTuple):
     key: bytes
     own_copy: Copy
     other_copy: Copy
-    opponent: EtcdEndpoint
+    other_member: EtcdEndpoint
     """A member that has `other_copy`."""
     is_replaceable: bool
     """Whether the member's file may be discarded without a proof of its damage."""
@@ -39,7 +39,10 @@ class Dispute(NamedTuple):
 
 
 async def has_incomplete_revision(
-    member: EtcdEndpoint, opponent: EtcdEndpoint, disputed_keys: Collection[bytes], revision: int
+    member: EtcdEndpoint,
+    other_member: EtcdEndpoint,
+    disputed_keys: Collection[bytes],
+    revision: int,
 ) -> bool:
     """Return whether `member` only lacks changes at the first revision that differs.
 
@@ -47,20 +50,23 @@ async def has_incomplete_revision(
     that revision is compacted. The `disputed_keys` differ at `revision`.
     """
     keys = set(disputed_keys)
-    while revision := await _find_first_difference(member, opponent, keys, revision):
+    while revision := await _find_first_difference(member, other_member, keys, revision):
         key_count, revisions = len(keys), range(revision, revision + 1)
-        for endpoint in (member, opponent):  # Later changes may have made these keys equal again.
+        for endpoint in (
+            member,
+            other_member,
+        ):  # Later changes may have made these keys equal again.
             keys.update(await map_events(endpoint, revisions, lambda event: event.kv.key))
         if len(keys) == key_count:
             old = await _read_copies(member, keys, revision - 1)
             own = await _read_copies(member, keys, revision)
-            other = await _read_copies(opponent, keys, revision)
+            other = await _read_copies(other_member, keys, revision)
             return own != other and all(own[key] in (old[key], other[key]) for key in keys)
     return False
 
 
 async def _find_first_difference(
-    member: EtcdEndpoint, opponent: EtcdEndpoint, keys: Collection[bytes], revision: int
+    member: EtcdEndpoint, other_member: EtcdEndpoint, keys: Collection[bytes], revision: int
 ) -> int:
     """Return the revision after one at which all `keys` are equal, or 0 if none is left."""
     low, high, is_compacted = 1, revision, False
@@ -68,7 +74,7 @@ async def _find_first_difference(
         middle = (low + high) // 2
         try:
             own = await _read_copies(member, keys, middle)
-            if own == await _read_copies(opponent, keys, middle):
+            if own == await _read_copies(other_member, keys, middle):
                 low, is_compacted = middle, False
             else:
                 high = middle
@@ -95,9 +101,9 @@ async def _read_copies(
     return copies
 
 
-async def has_skipped_writes(member: EtcdEndpoint, opponent: EtcdEndpoint) -> bool:
-    """Return whether a linearizable read of `member` is older than an earlier one of `opponent`."""
-    earlier = await opponent.call("Range", PROBE_REQUEST, READ_TIMEOUT_SECONDS)
+async def has_skipped_writes(member: EtcdEndpoint, other_member: EtcdEndpoint) -> bool:
+    """Return whether a linearizable read of `member` lags an earlier one of `other_member`."""
+    earlier = await other_member.call("Range", PROBE_REQUEST, READ_TIMEOUT_SECONDS)
     later = await member.call("Range", PROBE_REQUEST, READ_TIMEOUT_SECONDS)
     return bool(later.header.revision < earlier.header.revision)
 
@@ -110,12 +116,12 @@ async def has_only_lost_records(
     Two members never both get True for the same keys, so one of them keeps its data.
     """
     for dispute in disputes:
-        key, own_copy, other_copy, opponent, _ = dispute
+        key, own_copy, other_copy, other_member, _ = dispute
         own_revision, other_revision = dispute.revisions
         if own_copy and other_copy:
             is_lost = own_copy[0] != other_copy[0] and own_revision < other_revision
         elif own_copy:
-            is_lost = await _had_key(opponent, key, range(own_revision, revision + 1))
+            is_lost = await _had_key(other_member, key, range(own_revision, revision + 1))
         else:
             is_lost = not await _had_key(member, key, range(other_revision, revision + 1))
         if not is_lost:

@@ -6,8 +6,8 @@ committed. Both values are in the supervisor's memory, which outlasts the member
 
 from contextlib import suppress
 
-from sparsefed.cluster.etcd.log import LogSummary
 from sparsefed.cluster.node.runtime import Node
+from sparsefed.etcd.files.log import LogSummary
 
 MARKER_FILE_NAME = "run-marker"
 

@@ -9,7 +9,7 @@ import secrets
 
 import msgspec
 
-from sparsefed.cluster.etcd.log import LogSummary
+from sparsefed.etcd.files.log import LogSummary
 
 
 class RecordTransfer(msgspec.Struct, frozen=True):

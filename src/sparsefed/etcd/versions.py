@@ -9,9 +9,9 @@ from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
-from sparsefed.cluster.etcd.database_file import CorruptDatabaseError, search_bucket
 from sparsefed.cluster.node.runtime import FatalNodeError
 from sparsefed.errors import InputError
+from sparsefed.etcd.files.database_file import CorruptDatabaseError, search_bucket
 
 
 class ReleaseSeries(NamedTuple):

@@ -6,15 +6,15 @@ from typing import NoReturn
 
 import structlog
 
-from sparsefed.cluster.etcd.members import (
+from sparsefed.cluster.node.membership import Membership
+from sparsefed.cluster.node.runtime import Node
+from sparsefed.cluster.node.stores import ReplicatedStores, read_membership
+from sparsefed.etcd.members import (
     EtcdMember,
     get_peer_url,
     list_members,
     remove_member_by_id,
 )
-from sparsefed.cluster.node.membership import Membership
-from sparsefed.cluster.node.runtime import Node
-from sparsefed.cluster.node.stores import ReplicatedStores, read_membership
 from sparsefed.storage.etcd_client import EtcdClient
 from sparsefed.storage.metadata import MetadataUnavailableError
 

@@ -10,41 +10,41 @@ import msgspec
 import structlog
 
 from sparsefed.cluster.config.cluster_config import PeerService
-from sparsefed.cluster.etcd import members as etcd_members
-from sparsefed.cluster.etcd.compaction import compact_history
-from sparsefed.cluster.etcd.data_directory import (
-    commit_replacement,
-    is_replacement_pending,
-    may_have_received_database,
-    read_database_inode,
-)
-from sparsefed.cluster.etcd.database_witnesses import DatabaseWitnesses, is_witness_missing
-from sparsefed.cluster.etcd.history import (
-    read_history,
-    read_history_times,
-    repair_start_time,
-    save_vote_time,
-)
-from sparsefed.cluster.etcd.log import CorruptLogError
-from sparsefed.cluster.etcd.log_scrub import scrub_log
-from sparsefed.cluster.etcd.process import get_quota_bytes
-from sparsefed.cluster.etcd.quota import QuotaAlarm, is_database_sparse
-from sparsefed.cluster.etcd.report_exchange import ReportExchange
-from sparsefed.cluster.etcd.reports import Report
-from sparsefed.cluster.etcd.unready_reasons import describe_missing_quorum, describe_unverified_copy
-from sparsefed.cluster.etcd.versions import has_peer_timeouts
 from sparsefed.cluster.node.checksummed_json import CorruptFileError
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.coordinator.migration.split_keys import list_split_keys
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
-from sparsefed.storage.etcd_client import EtcdClient
-from sparsefed.storage.etcd_store import EtcdStore
-from sparsefed.storage.etcd_verification import (
+from sparsefed.etcd import members as etcd_members
+from sparsefed.etcd.compaction import compact_history
+from sparsefed.etcd.comparison.database_witnesses import DatabaseWitnesses, is_witness_missing
+from sparsefed.etcd.comparison.verification import (
     CorruptMemberError,
     VerificationProgress,
     scrub_member,
     verify_learner,
 )
+from sparsefed.etcd.files.data_directory import (
+    commit_replacement,
+    is_replacement_pending,
+    may_have_received_database,
+    read_database_inode,
+)
+from sparsefed.etcd.files.history import (
+    read_history,
+    read_history_times,
+    repair_start_time,
+    save_vote_time,
+)
+from sparsefed.etcd.files.log import CorruptLogError
+from sparsefed.etcd.files.log_scrub import scrub_log
+from sparsefed.etcd.process import get_quota_bytes
+from sparsefed.etcd.quota import QuotaAlarm, is_database_sparse
+from sparsefed.etcd.start.report_exchange import ReportExchange
+from sparsefed.etcd.start.reports import Report
+from sparsefed.etcd.start.unready_reasons import describe_missing_quorum, describe_unverified_copy
+from sparsefed.etcd.versions import has_peer_timeouts
+from sparsefed.storage.etcd_client import EtcdClient
+from sparsefed.storage.etcd_store import EtcdStore
 from sparsefed.storage.metadata import MetadataUnavailableError
 
 POLL_SECONDS = 0.05

@@ -13,28 +13,28 @@ import aiohttp
 import structlog
 
 from sparsefed.cluster.config.cluster_config import NodeConfig, PeerService
-from sparsefed.cluster.etcd import members as etcd_members
-from sparsefed.cluster.etcd.cold_start import (
-    StartPlan,
-)
-from sparsefed.cluster.etcd.data_directory import (
+from sparsefed.cluster.node.membership import Membership
+from sparsefed.cluster.node.runtime import Node
+from sparsefed.etcd import members as etcd_members
+from sparsefed.etcd.comparison.verification import replace_leader
+from sparsefed.etcd.files.data_directory import (
     begin_replacement,
     check_free_space,
     commit_replacement,
 )
-from sparsefed.cluster.etcd.process import EtcdStart
-from sparsefed.cluster.etcd.report_exchange import HOLDER_TIMEOUT_SECONDS, ReportExchange
-from sparsefed.cluster.etcd.unready_reasons import (
+from sparsefed.etcd.process import EtcdStart
+from sparsefed.etcd.start.cold_start import (
+    StartPlan,
+)
+from sparsefed.etcd.start.report_exchange import HOLDER_TIMEOUT_SECONDS, ReportExchange
+from sparsefed.etcd.start.unready_reasons import (
     describe_write_failure,
 )
-from sparsefed.cluster.etcd.versions import (
+from sparsefed.etcd.versions import (
     check_cluster_version,
     parse_version,
 )
-from sparsefed.cluster.node.membership import Membership
-from sparsefed.cluster.node.runtime import Node
 from sparsefed.storage.etcd_client import EtcdClient
-from sparsefed.storage.etcd_verification import replace_leader
 from sparsefed.storage.metadata import MetadataUnavailableError
 
 POLL_SECONDS = 0.05

@@ -1,1 +1,0 @@
-"""The node's etcd member: its process, its log and its cold start."""

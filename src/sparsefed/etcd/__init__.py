@@ -1,0 +1,1 @@
+"""Everything that starts, checks or repairs a voter's etcd member. `storage` has its client."""

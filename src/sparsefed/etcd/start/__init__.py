@@ -1,0 +1,1 @@
+"""Decides from which data a stopped etcd member may start."""
