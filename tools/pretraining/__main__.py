@@ -22,6 +22,7 @@ from tools.pretraining.examples import CHUNK_ROW_COUNT, draw_chunk
 VALIDATION_CHUNK_COUNT = 16
 LABEL_COUNT = 5
 BATCH_SIZE = 16_384
+STRETCH_GAIN, STRETCH_WIDTH = 0.2, 0.05
 SHIPPED_SIZE = f"{pretrained.FEATURE_COUNT}x{pretrained.BLOCK_COUNT}"
 
 
@@ -56,13 +57,22 @@ def normalize_states(states: torch.Tensor) -> torch.Tensor:
     return functional.rms_norm(states, states.shape[-1:], eps=1e-6)
 
 
+def stretch_changes(changes: torch.Tensor) -> torch.Tensor:
+    """Magnify changes near 0. The quantiles stay the minimum of the loss.
+
+    A load can stay within a percent for hours, and a capacity can lie that close to it.
+    """
+    return changes + STRETCH_GAIN * torch.tanh(changes / STRETCH_WIDTH)
+
+
 def compute_losses(network: Network, examples: torch.Tensor, constants) -> torch.Tensor:
     """Return the Huber loss of the mean, and the pinball loss."""
     levels, level_weights = constants
     predictions, labels = network(examples[:, :-LABEL_COUNT].float()), examples[:, -LABEL_COUNT:]
     means, quantiles, mean_weights, weights = labels.float().split([1, 2, 1, 1], dim=1)
     huber = functional.huber_loss(predictions[:, :1], means, "none", outputs.ERROR_LIMIT)
-    excess = quantiles.nan_to_num()[..., None] - predictions[:, 1:].unflatten(1, (2, -1))
+    knots = predictions[:, 1:].unflatten(1, (2, -1))
+    excess = stretch_changes(quantiles.nan_to_num()[..., None]) - stretch_changes(knots)
     pinball = (torch.maximum(levels * excess, (levels - 1) * excess) * level_weights).sum(2)
     pinball = pinball * quantiles.isfinite() * weights
     return torch.stack([(mean_weights * huber).mean(), (pinball[:, 0] + pinball[:, 1] / 2).mean()])
