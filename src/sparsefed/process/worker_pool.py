@@ -134,6 +134,7 @@ def _serve_requests(
 ) -> None:
     exit_with_parent(parent_id)
     set_process_name(role)
+    multiprocessing.current_process().daemon = False  # It may have workers, which die with it.
     # A dying parent closes the pipe before the kernel kills this process.
     with suppress(EOFError, OSError):
         while True:

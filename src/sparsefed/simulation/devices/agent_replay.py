@@ -1,7 +1,8 @@
 """The outputs of an agent with fixed weights in a device's test period, a block at a time."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from itertools import islice
 
 import numpy as np
 from numpy.typing import NDArray
@@ -38,9 +39,22 @@ class BlockInputs:
 
     @classmethod
     def from_block(cls, block: Block, rows: Rows, has_model: bool) -> "BlockInputs":
-        guard_rows, indices = np.unique(block.find_guard_rows(rows), return_inverse=True)
-        guard_inputs = block.gather_guard_inputs(guard_rows.tolist(), has_model)
-        return cls(block.gather_forecast_inputs(rows), guard_inputs, indices)
+        guards = _gather_guard_inputs(block, rows, has_model)
+        return cls(block.gather_forecast_inputs(rows), *guards)
+
+    def select_rows(self, indices: Rows) -> "BlockInputs":
+        """`indices` are ascending."""
+        if len(indices) == len(self.guard_indices):
+            return self
+        guards, guard_indices = np.unique(self.guard_indices[indices], return_inverse=True)
+        old, holdouts = self.guard_inputs, self.guard_inputs.cold_start_holdouts
+        guard_inputs = replace(
+            old,
+            ages=old.ages[guards],
+            branch_ages=old.branch_ages[guards],
+            cold_start_holdouts=None if holdouts is None else holdouts[guards],
+        )
+        return BlockInputs(self.forecast_inputs.select_rows(indices), guard_inputs, guard_indices)
 
     def compute_forecasts(self, network: Network | None) -> Values:
         return self.compute_outputs(network)[0]
@@ -52,47 +66,48 @@ class BlockInputs:
 
 
 class AgentReplay:
-    """Origin rows are ascending and observed, and their outcomes are test rows of `views`."""
+    """Gathers the inputs of the first blocks once, for all models."""
 
     def __init__(
         self, config: ForecasterConfig, section: TelemetrySection, views: CleanedViews
     ) -> None:
         self._config, self._section, self._views = config, section, views
         self._fits: dict[object, BlockFits] = {}
-        self._cached_rows = np.empty(0, np.intp)
-        self._cached_inputs: list[BlockInputs] = []
+        self._cached_inputs: dict[int, BlockInputs | None] = {}
+        """By the index of the block's first origin row. None for a block without a fit."""
 
-    def predict_forecasts(self, network: Network | None, origin_rows: Rows) -> Values:
-        """Return only the forecasts. A call for the same rows with other weights is much faster."""
-        if network is None or not np.array_equal(origin_rows, self._cached_rows):
-            cache: list[BlockInputs] = []
-        else:
-            cache = self._cached_inputs
-        parts = [inputs.compute_forecasts(network) for inputs in cache]
-        is_caching = network is not None
-        for block, rows in self._generate_blocks(origin_rows[sum(map(len, parts)) :]):
-            is_caching &= block.has_fit and len(cache) < _CACHED_BLOCK_COUNT
-            if not block.has_fit:
-                parts.append(block.predict_persistence(rows))
-                continue
-            inputs = BlockInputs.from_block(block, rows, network is not None)
-            parts.append(inputs.compute_forecasts(network))
-            if is_caching:
-                cache.append(inputs)
-                self._cached_rows, self._cached_inputs = origin_rows, cache
-        return np.concatenate([np.empty(0), *parts])
+    def predict_forecasts(self, network: Network | None, rows: Rows) -> Values:
+        """Return only the forecasts from `rows`, an ascending subset of the origin rows."""
+        forecasts, is_missing = np.empty(len(rows)), np.ones(len(rows), np.bool_)
+        if network is not None:
+            if not self._cached_inputs:
+                for _ in islice(self._generate_inputs(has_model=True), _CACHED_BLOCK_COUNT):
+                    pass
+            indices = self._views.origin_rows.searchsorted(rows)
+            for start, inputs in self._cached_inputs.items():
+                stop = start + len(inputs.guard_indices) if inputs else start
+                part = slice(*indices.searchsorted([start, stop]))
+                if inputs and part.start < part.stop:
+                    selected = inputs.select_rows(indices[part] - start)
+                    forecasts[part], is_missing[part] = selected.compute_forecasts(network), False
+        parts = [
+            BlockInputs.from_block(block, origins, network is not None).compute_forecasts(network)
+            if block.has_fit
+            else block.predict_persistence(origins)
+            for block, origins in self._generate_blocks(rows[is_missing])
+        ]
+        forecasts[is_missing] = np.concatenate([np.empty(0), *parts])
+        return forecasts
 
     def predict_outputs(
-        self, network: Network | None, surge_network: SurgeNetwork | None, origin_rows: Rows
+        self, network: Network | None, surge_network: SurgeNetwork | None
     ) -> tuple[Outputs, list[Distribution]]:
-        """Return all outputs. Each distribution covers the next of `origin_rows`."""
-        self._cached_inputs = []
+        """Return all outputs. Each distribution covers the next of the origin rows."""
         parts, distributions = [np.empty(0, _OUTPUT_TYPE)], []
-        for block, rows in self._generate_blocks(origin_rows):
+        for block, rows, inputs in self._generate_inputs(network is not None):
             outputs = self._predict_surges(block, surge_network, rows)
             forecast_inputs = terms = None
-            if block.has_fit:
-                inputs = BlockInputs.from_block(block, rows, network is not None)
+            if inputs:
                 forecasts, terms = inputs.compute_outputs(network)
                 forecast_inputs, factor = inputs.forecast_inputs, _fit_upper_factor(block, network)
             else:
@@ -101,6 +116,8 @@ class AgentReplay:
             outputs["upper_forecast"] = block.predict_uppers(factor, rows, forecasts)
             parts.append(outputs)
             distributions.append(block.predict_distribution(rows, forecast_inputs).correct(terms))
+        if network is not None:  # That was the final model.
+            self._cached_inputs = {}
         return np.concatenate(parts), distributions
 
     def predict_past_surges(
@@ -113,6 +130,20 @@ class AgentReplay:
             return Surges.from_prior(len(rows))
         block_rows = (rows + last_row + 1 - row_count).clip(min=0)
         return get_surges(self._predict_surges(block, network, block_rows))
+
+    def _generate_inputs(self, has_model: bool) -> Iterator[tuple[Block, Rows, BlockInputs | None]]:
+        """Yield the blocks of all origin rows, and fill the cache."""
+        start, cache = 0, self._cached_inputs
+        for block, rows in self._generate_blocks(self._views.origin_rows):
+            if start not in cache and len(cache) < _CACHED_BLOCK_COUNT:
+                cache[start] = BlockInputs.from_block(block, rows, True) if block.has_fit else None
+            if not (inputs := cache.get(start)):
+                inputs = BlockInputs.from_block(block, rows, has_model) if block.has_fit else None
+            elif not has_model:
+                guards = _gather_guard_inputs(block, rows, has_model)
+                inputs = BlockInputs(inputs.forecast_inputs, *guards)
+            yield block, rows, inputs
+            start += len(rows)
 
     def _generate_blocks(self, origin_rows: Rows) -> Iterator[tuple[Block, Rows]]:
         for view, view_rows in self._views.generate_views(origin_rows):
@@ -141,6 +172,11 @@ def get_surges(outputs: Outputs) -> Surges:
 def store_surges(outputs: Outputs, indices: slice | Rows, surges: Surges) -> None:
     for name in _SURGE_FIELDS:
         outputs[name][indices] = getattr(surges, name)
+
+
+def _gather_guard_inputs(block: Block, rows: Rows, has_model: bool) -> tuple[GuardInputs, Rows]:
+    guard_rows, indices = np.unique(block.find_guard_rows(rows), return_inverse=True)
+    return block.gather_guard_inputs(guard_rows.tolist(), has_model), indices
 
 
 def _fit_guards(inputs: GuardInputs, network: Network | None) -> list[Guard]:

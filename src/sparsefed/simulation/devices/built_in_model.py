@@ -13,7 +13,7 @@ from sparsefed.forecasting.surge.flag import Surges
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.simulation.devices.agent_replay import AgentReplay, Outputs, get_surges, store_surges
-from sparsefed.simulation.devices.cached_history import CachedHistory
+from sparsefed.simulation.devices.cached_history import CachedHistory, FitCache
 from sparsefed.simulation.devices.cleaned_views import CleanedViews
 from sparsefed.simulation.evaluation.device_evaluation import DevicePredictor
 from sparsefed.simulation.scenario.definition import Scenario
@@ -41,16 +41,23 @@ class BuiltInModel:
             self._telemetry, training_row_count, row_limit, config.horizon_steps
         )
         self._replay = AgentReplay(config, scenario.telemetry, self._views)
-        self._cached_history = None
-        if scenario.telemetry.cache_fits:
-            rows = self._views.get_history(training_row_count)
-            self._cached_history = CachedHistory(config, lambda: rows)
+        self._keeps_fits = scenario.telemetry.cache_fits
+        self._fit_cache = FitCache()
         self._forecaster = self.create_trainer(lambda: training_row_count)
 
     def create_trainer(self, get_row_count: Callable[[], int]) -> Forecaster:
-        forecaster = Forecaster(self._manifest, lambda: self._views.get_history(get_row_count()))
-        forecaster.history = self._cached_history or forecaster.history
+        def get_telemetry() -> Telemetry:
+            return self._views.get_history(get_row_count())
+
+        forecaster = Forecaster(self._manifest, get_telemetry)
+        config = ForecasterConfig.from_manifest(self._manifest)
+        forecaster.history = CachedHistory(config, get_telemetry, self._fit_cache)
         return forecaster
+
+    def release_fits(self) -> None:
+        """End a contact, whose report and training have shared one fit."""
+        if not self._keeps_fits:
+            self._fit_cache.clear()
 
     def get_scored_telemetry(self) -> Telemetry:
         """Return the rows that forecasts are scored on, with the target first."""
@@ -67,10 +74,8 @@ class BuiltInModel:
         """
         network = self._forecaster.create_network(model)
         surge_network = self._forecaster.create_surge_network(model)
-
-        origins = np.flatnonzero(~np.isnan(self._telemetry.values[:, 0]))
-        origins = origins[origins >= self._first_origin]
-        replay = cache(partial(self._replay.predict_outputs, network, surge_network, origins))
+        origins = self._views.origin_rows
+        replay = cache(partial(self._replay.predict_outputs, network, surge_network))
 
         def select_outputs(rows: Rows) -> Outputs:
             """A row before the test period has zeros."""

@@ -2,8 +2,6 @@
 
 from collections.abc import Callable
 
-import cachetools
-
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.fitted_history import FittedHistory
 from sparsefed.forecasting.series import Series, TrainingSet
@@ -11,17 +9,34 @@ from sparsefed.forecasting.surge.examples import Examples
 from sparsefed.telemetry.measurements import Telemetry
 
 
+class FitCache:
+    """The arrays that were built from `telemetry`. They outlive a reboot's forecaster."""
+
+    def __init__(self) -> None:
+        self.clear()
+
+    def clear(self) -> None:
+        self.telemetry: Telemetry | None = None
+        self.training_set: TrainingSet | None = None
+        self.examples: Examples | None = None
+
+
 class CachedHistory(FittedHistory):
-    """Keeps every array that it builds. `get_telemetry` must always return the same rows."""
+    """Reuses the arrays in `cache` while `get_telemetry` returns the same object."""
 
-    def __init__(self, config: ForecasterConfig, get_telemetry: Callable[[], Telemetry]) -> None:
+    def __init__(
+        self, config: ForecasterConfig, get_telemetry: Callable[[], Telemetry], cache: FitCache
+    ) -> None:
         super().__init__(config, get_telemetry)
-        self._cache: dict[object, object] = {}
+        self._cache = cache
 
-    @cachetools.cachedmethod(lambda self: self._cache, lambda *_: "training_set")
     def create_training_set(self) -> TrainingSet | None:
-        return super().create_training_set()
+        cache = self._cache
+        if (telemetry := self._get_telemetry()) is not cache.telemetry:
+            cache.clear()
+            cache.telemetry, cache.training_set = telemetry, super().create_training_set()
+        return cache.training_set
 
-    @cachetools.cachedmethod(lambda self: self._cache, lambda *_: "examples")
     def create_training_examples(self, series: Series) -> Examples:
-        return super().create_training_examples(series)
+        self._cache.examples = self._cache.examples or super().create_training_examples(series)
+        return self._cache.examples

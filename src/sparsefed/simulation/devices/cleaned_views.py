@@ -49,6 +49,12 @@ class CleanedViews:
         self._row_limit = min(row_limit, self._capacity)
         self._history_row_count, self._history = 0, self._select_rows(0)
 
+    @cached_property
+    def origin_rows(self) -> Rows:
+        """The observed rows whose outcomes are test rows."""
+        rows = np.flatnonzero(~np.isnan(self._telemetry.values[:, 0]))
+        return rows[rows >= self._first_count - 1]
+
     def get_history(self, row_count: int) -> Telemetry:
         """Return the first `row_count` rows, as cleaned by a device that has no others."""
         if row_count != self._history_row_count:

@@ -6,6 +6,7 @@ import ssl
 from abc import ABC, abstractmethod
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,10 +20,10 @@ from sparsefed.forecasting.forecaster import Forecaster, ModelSlice
 from sparsefed.forecasting.surge.flag import Surges
 from sparsefed.protocol.credentials import Credential
 from sparsefed.simulation.devices.built_in_model import BuiltInModel
+from sparsefed.simulation.devices.evaluated_device import EvaluatedDevice, ModelState
 from sparsefed.simulation.devices.own_model import OwnModel
 from sparsefed.simulation.devices.surge_reporter import REPORTING_DEVICE_COUNT, SurgeReporter
 from sparsefed.simulation.devices.task_loop import TaskLoop
-from sparsefed.simulation.evaluation.device_evaluation import DevicePredictor
 from sparsefed.simulation.evaluation.results import DeviceTotals
 from sparsefed.simulation.scenario.fleet import DeviceProfile, RandomStream, create_generator
 from sparsefed.simulation.scenario.setup import RunSetup
@@ -65,12 +66,18 @@ class SimulatedDevice(ABC):
         self._context = context
         self._generator = create_generator(scenario.seed, RandomStream.DEVICE_FAULTS, profile.index)
         rows = self._apply_clock_skew(self.telemetry)
+        self._create_built_in_model = partial(
+            BuiltInModel,
+            scenario,
+            setup.manifest,
+            rows,
+            self._count_readable_rows(math.inf),
+            profile.tier,
+        )
         self._model = (
             OwnModel(scenario, setup.manifest, rows)
             if scenario.model.factory
-            else BuiltInModel(
-                scenario, setup.manifest, rows, self._count_readable_rows(math.inf), profile.tier
-            )
+            else self._create_built_in_model()
         )
 
     @abstractmethod
@@ -98,31 +105,25 @@ class SimulatedDevice(ABC):
 
     @abstractmethod
     def _get_trained_weights(self) -> NDArray[np.float32] | None:
-        """Return the active slice, or None without a trained model."""
+        """Return a copy of the active slice, or None without a trained model."""
 
-    def create_predictor(
-        self, time: float, uses_model: bool = True, is_final: bool = True
-    ) -> DevicePredictor:
-        """Return the device's outputs in the test period, with its weights as of `time`."""
-        model = self._get_model_slice() if uses_model else None
-        if isinstance(self._model, BuiltInModel):
-            predictor = self._model.create_predictor(model, is_final)
-        else:
-            predictor = self._model.create_predictor(model, self._count_readable_rows(time))
-        plan = self._context.plan
-        tier = plan.tiers[self.profile.tier]
+    def create_evaluated_device(self) -> EvaluatedDevice:
+        plan, profile = self._context.plan, self.profile
         period_seconds = (
-            tier.later_period_seconds
-            or plan.get_contact_slots(self.profile.tier) * plan.round_seconds
+            plan.tiers[profile.tier].later_period_seconds
+            or plan.get_contact_slots(profile.tier) * plan.round_seconds
         )
-        return dataclasses.replace(predictor, contact_delay_seconds=period_seconds / 2)
+        model = self._model if isinstance(self._model, OwnModel) else self._create_built_in_model
+        return EvaluatedDevice(
+            self.device_id, profile.site, profile.tier, self.telemetry, period_seconds / 2, model
+        )
 
-    def get_scored_telemetry(self) -> Telemetry:
-        """Return the rows that forecasts are scored on. Only the built-in model has a cleaner."""
-        if isinstance(self._model, OwnModel):
-            return self.telemetry
-        rows = self._model.get_scored_telemetry()
-        return dataclasses.replace(rows, start_time=self.telemetry.start_time)
+    def get_model_state(self, time: float) -> ModelState:
+        return ModelState(self._get_model_slice(), self._count_readable_rows(time))
+
+    def _release_fits(self) -> None:
+        if isinstance(self._model, BuiltInModel):
+            self._model.release_fits()
 
     def _get_model_slice(self) -> ModelSlice | None:
         weights = self._get_trained_weights()

@@ -105,6 +105,7 @@ class FederatedDevice(SimulatedDevice):
         recorder.record_saved_change(self._agent.updates)
         if not link.is_connected:
             recorder.record_wire_bytes(link.take_wire_bytes())
+            self._release_fits()
         if failure := recorder.cluster_failure:
             recorder.cluster_failure = None
             self._context.wait_for_cluster(failure)

@@ -126,6 +126,8 @@ class TimedTrainer:
         self._link = link
         self._training_seconds = training_seconds
         self._defect = defect
+        if isinstance(trainer, Forecaster):  # The agent then builds the weights once for a report.
+            self.prepare_error_ratio = trainer.prepare_error_ratio
 
     def train(
         self,

@@ -28,6 +28,7 @@ class LocalDevice(SimulatedDevice):
     def run_steps(self, end_time: float, window_start: float) -> bool:
         while self.due_time < end_time:
             self._train_weights()
+            self._release_fits()
             self.due_time += self._period_seconds
         return False
 
@@ -44,7 +45,7 @@ class LocalDevice(SimulatedDevice):
         """There is no connection to close and no mass to reconcile."""
 
     def _get_trained_weights(self) -> NDArray[np.float32] | None:
-        return self._weights
+        return None if self._weights is None else self._weights.copy()
 
     def _train_weights(self) -> None:
         manifest, recipe = self._context.setup.manifest, self._context.plan.recipe

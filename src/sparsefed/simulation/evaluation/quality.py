@@ -72,6 +72,7 @@ class QualityRecorder:
         self._test_start_time = test_start_time
         self._devices: dict[str, DeviceEvaluation] = {}
         self._alone_scores: dict[str, bytes] = {}
+        self._last_errors: dict[str, DeviceErrors] = {}
 
     def add_device(
         self, device_id: str, site: str, tier: int, telemetry: Telemetry, alone: DevicePredictor
@@ -95,6 +96,7 @@ class QualityRecorder:
             forecasts = predict(device.origin_rows)
             self.sums.by_baseline.setdefault(name, []).append(device.measure_errors(forecasts))
             if name == "alone":
+                self._last_errors[device_id] = self.sums.by_baseline[name][-1]
                 device.add_surge_flags(self.sums.surges_alone, alone, forecasts)
             if name in _SURGE_BASELINES:
                 histograms = self.sums.surges.histograms.setdefault(name, {})
@@ -102,12 +104,16 @@ class QualityRecorder:
 
     def record_quality(self, day: float, device_id: str, predictor: DevicePredictor) -> None:
         """Evaluate the model that the device holds `day` days after the run's start."""
-        self._record_errors(day, self._devices[device_id], predictor.predict)
+        self._record_errors(day, device_id, predictor.predict)
+
+    def repeat_quality(self, day: float, device_id: str) -> None:
+        """Record the previous errors of a device whose model has not changed, or is still none."""
+        self.sums.by_day.setdefault(day, []).append(self._last_errors[device_id])
 
     def record_final(self, day: float, device_id: str, predictor: DevicePredictor) -> None:
         """Evaluate the device's final model and its surge flag, instead of `record_quality`."""
         device = self._devices[device_id]
-        forecasts = self._record_errors(day, device, predictor.predict)
+        forecasts = self._record_errors(day, device_id, predictor.predict)
         device.add_surge_flags(self.sums.surges, predictor, forecasts)
         scores = {
             "fleet": device.score_congestion(predictor),
@@ -135,9 +141,11 @@ class QualityRecorder:
                 writer.writerows((cell, *row) for row in zip(*columns, strict=True))
             path.write_bytes(merge_forecasts([file.getvalue()], [self.sums]).encode())
 
-    def _record_errors(self, day: float, device: DeviceEvaluation, predict: Predictor) -> Forecasts:
+    def _record_errors(self, day: float, device_id: str, predict: Predictor) -> Forecasts:
+        device = self._devices[device_id]
         forecasts = device.predict_rows(predict, device.origin_rows)
-        self.sums.by_day.setdefault(day, []).append(device.measure_errors(forecasts))
+        self._last_errors[device_id] = device.measure_errors(forecasts)
+        self.repeat_quality(day, device_id)
         return forecasts
 
 

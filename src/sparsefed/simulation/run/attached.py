@@ -7,12 +7,12 @@ from msgspec.structs import replace
 from sparsefed.cluster.config.cluster_config import ClusterConfig, create_operator_client
 from sparsefed.coordinator.fleet.records import Window
 from sparsefed.errors import InputError
+from sparsefed.process.allocator import retain_freed_memory
 from sparsefed.simulation.run.clock import ClockClient
 from sparsefed.simulation.run.local_run import RunOptions
 from sparsefed.simulation.run.progress import ProgressDisplay
 from sparsefed.simulation.run.shard import Shard, ShardAssignment
 from sparsefed.simulation.run.shard_layout import ShardLayout
-from sparsefed.simulation.run.shard_pool import retain_freed_memory
 from sparsefed.simulation.scenario.definition import Scenario
 from sparsefed.simulation.scenario.setup import RunSetup, create_setup
 

@@ -25,11 +25,8 @@ from sparsefed.simulation.devices.federated_device import FederatedDevice
 from sparsefed.simulation.devices.local_device import LocalDevice
 from sparsefed.simulation.devices.task_loop import TaskLoop
 from sparsefed.simulation.evaluation import results
-from sparsefed.simulation.evaluation.quality import (
-    QualityRecorder,
-    select_evaluated_devices,
-    select_forecast_devices,
-)
+from sparsefed.simulation.evaluation.quality import select_evaluated_devices
+from sparsefed.simulation.run.evaluation_queue import EvaluationQueue
 from sparsefed.simulation.scenario.definition import FleetEvent
 from sparsefed.simulation.scenario.fleet import DeviceProfile
 from sparsefed.simulation.scenario.setup import RunSetup
@@ -74,23 +71,18 @@ class Shard:
         for name in (results.RESULT_FILE_NAME, results.FORECASTS_FILE_NAME):
             (assignment.output_directory / name).unlink(missing_ok=True)
         self._history = HistoryWriter(assignment.output_directory, _describe_run(assignment))
+        forecasts_path = assignment.output_directory / results.FORECASTS_FILE_NAME
+        self._evaluations = EvaluationQueue(
+            setup, forecasts_path if assignment.writes_forecasts else None
+        )
         self._task_loop = TaskLoop()
         self._devices = self._create_devices()
         self._scheduler = DeviceScheduler(self._devices, self._task_loop, assignment.group_size)
         self._actions = self._list_actions()
         self._held_models: dict[float, list[results.HeldModel]] = {}
         self._usage: dict[float, tuple[int, int]] = {}
-        fleet = setup.telemetry
-        self._quality = QualityRecorder(
-            setup.scenario, fleet.test_start_time, fleet.compute_gain_scale()
-        )
-        self._evaluated = self._select_devices(select_evaluated_devices(setup.scenario))
-        for device in self._evaluated:
-            profile, telemetry = device.profile, device.get_scored_telemetry()
-            predict_alone = device.create_predictor(setup.end_time, uses_model=False)
-            self._quality.add_device(
-                device.device_id, profile.site, profile.tier, telemetry, predict_alone
-            )
+        for device in self._list_evaluated_devices():
+            self._evaluations.add_device(device)
 
     def run_window(self, start_time: float, end_time: float) -> ShardProgress:
         """Do everything that is due before `end_time`, in the window from `start_time`."""
@@ -136,8 +128,8 @@ class Shard:
         devices = zip(assignment.profiles, assignment.credentials, strict=True)
         return [device_type(context, profile, credential) for profile, credential in devices]
 
-    def _select_devices(self, indices: list[int]) -> list[SimulatedDevice]:
-        selected = set(indices)
+    def _list_evaluated_devices(self) -> list[SimulatedDevice]:
+        selected = set(select_evaluated_devices(self._setup.scenario))
         return [device for device in self._devices if device.profile.index in selected]
 
     def _list_actions(self) -> deque[tuple[float, Callable[[], None]]]:
@@ -179,13 +171,8 @@ class Shard:
         self._scheduler.reschedule()
 
     def _evaluate(self, day: float) -> None:
-        now, is_final = self._setup.get_time(day), day == self._setup.scenario.days
-        record = self._quality.record_final if is_final else self._quality.record_quality
-        predictors = {}
-        for device in self._evaluated:
-            record(day, device.device_id, predictor := device.create_predictor(now, True, is_final))
-            if is_final and self._assignment.writes_forecasts:  # Saves a second replay.
-                predictors[device] = predictor
+        now = self._setup.get_time(day)
+        self._evaluations.evaluate_devices(day)
         counts = Counter(
             (device.profile.tier, *device.get_held_model())
             for device in self._devices
@@ -196,12 +183,6 @@ class Shard:
             sum(device.totals.wire_bytes for device in self._devices),
             self._scheduler.acknowledged_count,
         )
-        if is_final and self._assignment.writes_forecasts:
-            devices = self._select_devices(select_forecast_devices(self._setup.scenario))
-            self._quality.write_forecasts(
-                self._assignment.output_directory / results.FORECASTS_FILE_NAME,
-                ((device.device_id, predictors[device]) for device in devices),
-            )
 
     def _observe_cluster(self) -> results.ClusterSummary:
         collect_cluster_state(self._history, self._client, self._setup.telemetry.device_ids)
@@ -226,7 +207,7 @@ class Shard:
             plan=plan,
             devices=[device.totals for device in self._devices],
             held_models=self._held_models,
-            quality=self._quality.sums,
+            quality=self._evaluations.finish_evaluations(),
             cluster=cluster,
             shard_index=self._assignment.shard_index,
             shard_count=self._assignment.shard_count,

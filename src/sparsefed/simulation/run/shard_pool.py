@@ -1,25 +1,16 @@
 """Shards in child processes."""
 
-import ctypes
 import math
 from collections.abc import Sequence
 from operator import methodcaller
 from typing import Any
 
 from sparsefed.audit.collector import HistoryRecorder
+from sparsefed.process.allocator import retain_freed_memory
 from sparsefed.process.cores import count_usable_cores
 from sparsefed.process.threads import set_thread_count
 from sparsefed.process.worker_pool import WorkerPool
 from sparsefed.simulation.run.shard import Shard, ShardAssignment, ShardProgress
-
-_M_TRIM_THRESHOLD, _M_MMAP_MAX = -1, -4  # From glibc's malloc.h.
-
-
-def retain_freed_memory() -> None:
-    """Keep glibc from unmapping arrays, whose pages the next contact would fault in again."""
-    if set_option := getattr(ctypes.CDLL(None), "mallopt", None):
-        set_option(_M_MMAP_MAX, 0)
-        set_option(_M_TRIM_THRESHOLD, 1 << 29)
 
 
 class _ShardServer:
