@@ -113,3 +113,17 @@ def test_impossible_plan_fails_before_it_removes_the_previous_report(tmp_path, c
     assert main(["simulate", str(scenario), f"--output-directory={tmp_path}"]) == 1
     assert "cohort_size 30" in capsys.readouterr().err
     assert (tmp_path / "report.json").exists()
+
+
+def test_seeds_are_separate_runs_with_the_overrides(tmp_path):
+    scenario = write_scenario(tmp_path, fleet={"device_count": 6}, telemetry={"test_share": 0.02})
+    arguments = ["--set=days=0.02", "--seeds=7,3", "--quiet", f"--output-directory={tmp_path}"]
+    assert main(["simulate", str(scenario), *arguments]) == 0
+    reports = [json.loads((tmp_path / f"seed-{n}" / "report.json").read_text()) for n in (7, 3)]
+    assert [(report["seed"], report["days"]) for report in reports] == [(7, 0.02), (3, 0.02)]
+    errors = [report["quality"][-1]["log_rmse"] for report in reports]
+    [experiment] = json.loads((tmp_path / "comparison.json").read_text())["experiments"]
+    assert experiment["metrics"]["quality.log_rmse"]["values"] == errors
+    assert experiment["metrics"]["quality.log_rmse"]["margin"] > 0
+    assert all(experiment["metrics"][key]["mean"] for key in ("quality.gain", "updates.applied"))
+    assert main(["report", "--compare", str(tmp_path)]) == 0

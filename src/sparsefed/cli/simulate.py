@@ -3,11 +3,17 @@
 import argparse
 from dataclasses import replace
 from pathlib import Path
+from typing import Any
 
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.errors import InputError
 from sparsefed.process.interrupts import repeat_interrupts
-from sparsefed.simulation.report.summary import print_summary
+from sparsefed.simulation.report.comparison import (
+    SEED_DIRECTORY_PREFIX,
+    remove_reports,
+    write_comparison,
+)
+from sparsefed.simulation.report.summary import print_comparison, print_summary
 from sparsefed.simulation.run.attached import run_attached_shard
 from sparsefed.simulation.run.local_run import RunOptions, run_simulation
 from sparsefed.simulation.scenario.definition import Scenario, load_scenario
@@ -31,7 +37,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--seeds",
         type=_parse_seeds,
         metavar="N,...",
-        help="run once with each seed, into DIR/seed-N",
+        help="run once with each seed, into DIR/seed-N, and report the means with intervals",
     )
     local.add_argument(
         "--process-count", type=int, metavar="N", help="shard processes (default: one per core)"
@@ -69,22 +75,26 @@ def run_command(arguments: argparse.Namespace) -> int:
         print(f"Wrote {directory}. Merge and audit all shards with 'sparsefed report'.")
         return 0
     if arguments.seeds is None:
-        return _run_scenario(scenario, options)
+        return 1 if _run_scenario(scenario, options)["violations"] else 0
     scenarios = [
         load_scenario(arguments.scenario, [*arguments.overrides, f"seed={seed}"])
         for seed in arguments.seeds
     ]
-    return max([_run_scenario(each, _get_seed_options(options, each.seed)) for each in scenarios])
+    directory = options.output_directory
+    remove_reports(directory)
+    reports = [_run_scenario(each, _get_seed_options(options, each.seed)) for each in scenarios]
+    print_comparison(write_comparison([(str(directory), reports)], directory), directory)
+    return int(any(report["violations"] for report in reports))
 
 
-def _run_scenario(scenario: Scenario, options: RunOptions) -> int:
+def _run_scenario(scenario: Scenario, options: RunOptions) -> dict[str, Any]:
     report = run_simulation(scenario, options)
     print_summary(report, options.output_directory)
-    return 1 if report["violations"] else 0
+    return report
 
 
 def _get_seed_options(options: RunOptions, seed: int) -> RunOptions:
-    name = f"seed-{seed}"
+    name = f"{SEED_DIRECTORY_PREFIX}{seed}"
     return replace(
         options,
         output_directory=options.output_directory / name,

@@ -1,6 +1,7 @@
 """`shard.json`: what a shard measures in addition to its history."""
 
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -94,6 +95,8 @@ class ShardResult(msgspec.Struct, frozen=True, kw_only=True):
     shard_index: int = 0
     shard_count: int = 0
     """0 before release 0.3.0."""
+    scenario: dict[str, Any] | None = None
+    """Every key, with its default. None before release 0.4.0."""
 
 
 def write_result(directory: Path, result: ShardResult) -> None:

@@ -40,7 +40,10 @@ def write_report(
         raise InputError(f"no shard has finished: there is no {results.RESULT_FILE_NAME}")
     shards = [results.read_result(directory) for directory in finished]
     if len({(shard.seed, shard.days, shard.preset) for shard in shards}) > 1:
-        raise InputError("the shards differ in seed, days or preset: they are not of one run")
+        raise InputError(
+            "the shards differ in seed, days or preset: they are not of one run. "
+            "'report --compare' compares runs"
+        )
     for index, count in Counter(s.shard_index for s in shards if s.shard_count).items():
         if count > 1:
             paths = [
@@ -121,6 +124,7 @@ def _create_report(shards: Sequence[ShardResult], audit: AuditResult) -> dict[st
         "usage": summarize_usage(shards, len(devices)),
         "version_lag": summarize_version_lag(shards, versions),
         **summarize_quality([shard.quality for shard in shards]),
+        "scenario": first.scenario,
     }
 
 

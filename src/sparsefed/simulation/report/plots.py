@@ -2,6 +2,7 @@
 
 import io
 from collections.abc import Mapping, Sequence
+from itertools import cycle
 from typing import Any
 
 import numpy as np
@@ -24,11 +25,30 @@ _BASELINE_COLOR = "#94a3b8"
 _TIER_COLORS = ("#0d9488", "#d97706", "#7c3aed")
 _BASELINE_LINE_STYLES = {"alone": ":", "regression": "--"}
 _GAIN_LABEL = "Gain over the regression"
+_MAXIMUM_LABEL_LENGTH = 28
 
 
 def plot_gain_curve(report: Mapping[str, Any]) -> str:
     axes = _draw_learning_curve(report, "gain", _GAIN_LABEL)
     axes.yaxis.set_major_formatter(PercentFormatter(1))
+    return _render_svg(axes)
+
+
+def plot_compared_gains(experiments: Sequence[Mapping[str, Any]]) -> str:
+    """Plot each experiment's mean gain, with its interval as a band."""
+    axes = _create_axes("Budget-days", _GAIN_LABEL)
+    for experiment, color in zip(experiments, cycle((_MODEL_COLOR, *_TIER_COLORS, _TEXT_COLOR))):
+        points = experiment["gain_curve"]
+        # Matplotlib reads dollar signs as a formula, and hides a label with a leading underscore.
+        label = " " + experiment["name"][-_MAXIMUM_LABEL_LENGTH:].replace("$", r"\$")
+        _draw_line(axes, points, "mean", color, label)
+        days, means, margins = (
+            np.array([point[key] for point in points], np.float64)
+            for key in ("day", "mean", "margin")
+        )
+        axes.fill_between(days, means - margins, means + margins, color=color, alpha=0.15, lw=0)
+    axes.yaxis.set_major_formatter(PercentFormatter(1))
+    _add_legend(axes, column_count=2)
     return _render_svg(axes)
 
 
@@ -125,9 +145,13 @@ def _create_axes(x_label: str, y_label: str) -> Axes:
     return axes
 
 
-def _add_legend(axes: Axes) -> None:
+def _add_legend(axes: Axes, column_count: int = 4) -> None:
     axes.legend(
-        loc="lower center", bbox_to_anchor=(0.5, 1), ncols=4, frameon=False, labelcolor=_TEXT_COLOR
+        loc="lower center",
+        bbox_to_anchor=(0.5, 1),
+        ncols=column_count,
+        frameon=False,
+        labelcolor=_TEXT_COLOR,
     )
 
 

@@ -5,9 +5,14 @@ from pathlib import Path
 from typing import Any
 
 from rich.console import Console
-from rich.table import Table
+from rich.table import Column, Table
 
 from sparsefed.simulation.report.builder import HTML_FILE_NAME
+from sparsefed.simulation.report.comparison import (
+    COMPARISON_HTML_FILE_NAME,
+    TABLE_NOTE,
+    list_table_rows,
+)
 
 _MAXIMUM_FINDING_COUNT = 10
 
@@ -39,6 +44,17 @@ def print_summary(report: dict[str, Any], output_directory: Path) -> None:
     for gap in report["audit_gaps"][:_MAXIMUM_FINDING_COUNT]:
         console.print(f"          Not checked: {gap}")
     console.print(f"Report:   {output_directory / HTML_FILE_NAME}")
+
+
+def print_comparison(comparison: dict[str, Any], output_directory: Path) -> None:
+    console = Console(highlight=False, markup=False)
+    titles, *rows = list_table_rows(comparison)
+    table = Table(*(Column(title, overflow="fold") for title in titles))
+    for row in rows:
+        table.add_row(*row)
+    console.print(table)
+    console.print(TABLE_NOTE)
+    console.print(f"Report:   {output_directory / COMPARISON_HTML_FILE_NAME}", soft_wrap=True)
 
 
 def describe_benefits(scores: dict[str, Any]) -> Iterator[str]:

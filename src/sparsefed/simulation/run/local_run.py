@@ -13,7 +13,8 @@ from sparsefed.budget.pace import is_pace_automatic
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.process.cores import count_usable_cores
 from sparsefed.simulation.evaluation.results import record_faults
-from sparsefed.simulation.report.builder import REPORT_FILE_NAMES, write_report
+from sparsefed.simulation.report.builder import write_report
+from sparsefed.simulation.report.comparison import remove_reports
 from sparsefed.simulation.run.clock import ClockClient
 from sparsefed.simulation.run.node_faults import RECOVERY_TIMEOUT_SECONDS, FaultInjector
 from sparsefed.simulation.run.progress import ProgressDisplay
@@ -107,8 +108,7 @@ def _choose_gateway_count(scenario: Scenario, shard_count: int) -> int:
 def _remove_previous_output(output_directory: Path) -> None:
     """Remove an earlier run's files, so that a failed run cannot leave a stale report."""
     output_directory.mkdir(parents=True, exist_ok=True)
-    for name in REPORT_FILE_NAMES:
-        (output_directory / name).unlink(missing_ok=True)
+    remove_reports(output_directory)
     for path in output_directory.glob(f"{SHARD_DIRECTORY_PREFIX}*/{EVENTS_FILE_NAME}"):
         shutil.rmtree(path.parent)
 

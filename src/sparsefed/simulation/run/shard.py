@@ -9,6 +9,8 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
+
 from sparsefed.audit.collector import HistoryRecorder, collect_cluster_state, collect_verdicts
 from sparsefed.audit.events import RunDescription
 from sparsefed.audit.history import HistoryWriter
@@ -212,6 +214,7 @@ class Shard:
             shard_index=self._assignment.shard_index,
             shard_count=self._assignment.shard_count,
             usage=self._usage,
+            scenario=msgspec.to_builtins(scenario, str_keys=True),
         )
 
 
