@@ -7,12 +7,17 @@ EMULATED_PYTHONS := .venv/emulated/arm64/python .venv/emulated/armhf/python
 # The tests start thousands of interpreters, and each would compile the source again.
 unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: install install-development demo lint test test-quick test-lowest-versions test-virtual-radios lock
+PYTEST := $(BIN)/pytest --numprocesses "$$(nproc)" --maxprocesses 16 --dist worksteal
+
+.PHONY: install install-development demo lint test test-suite test-quick test-lowest-versions \
+	test-virtual-radios lock
 
 install: .venv/coordinator.stamp $(BIN)/etcd
 
-install-development: install .venv/development.stamp $(BIN)/prometheus $(BIN)/promtool
-	@$(MAKE) --silent --jobs 2 $(EMULATED_PYTHONS)
+# The downloads are independent, and mostly wait.
+install-development:
+	@$(MAKE) --silent --jobs 6 install .venv/development.stamp $(BIN)/prometheus $(BIN)/promtool \
+		$(EMULATED_PYTHONS)
 	@command -v chromium >/dev/null || scripts/install_system_packages.sh chromium fonts-dejavu-core
 	@command -v certutil >/dev/null || scripts/install_system_packages.sh libnss3-tools
 
@@ -26,14 +31,17 @@ lint: install-development
 	$(BIN)/mypy
 
 test: lint
-	$(BIN)/pytest --numprocesses "$$(nproc)" --maxprocesses 16 --dist worksteal
+	$(PYTEST)
+
+test-suite: install-development
+	$(PYTEST)
 
 # The agent with a real hostapd, in a virtual machine. tools/virtual_radios/run.sh lists its needs.
 test-virtual-radios: install
 	tools/virtual_radios/run.sh output/virtual-radios $(BIN)/python
 
 test-quick: install-development
-	$(BIN)/pytest --numprocesses "$$(nproc)" --maxprocesses 16 --dist worksteal -m "not integration"
+	$(PYTEST) -m "not integration" --maximum-duration 10
 
 test-lowest-versions: install
 	scripts/test_lowest_versions.sh

@@ -17,7 +17,7 @@ ln -s "$PWD/.venv/bin/etcd" "$environment/bin/"
     --constraint "$environment/constraints.txt" \
     ".[coordinator]" hypothesis pytest pytest-asyncio pytest-timeout pytest-xdist
 
-"$environment/bin/pytest" --numprocesses 2 --quiet \
+"$environment/bin/pytest" --numprocesses 2 --quiet -p no:cacheprovider \
     tests/compression tests/network \
     tests/cluster/test_etcd_recovery.py::test_running_voter_stops_for_a_cold_start_when_the_others_restart \
     tests/operations/test_access.py::test_each_credential_is_valid_only_for_its_routes \
