@@ -78,12 +78,15 @@ def classify_record(record, view):
     is_refused = is_today and reason == Reason.OVER_BUDGET
     is_selected = progress.selected_version is not None
     has_missed = contact.has_missed_update or view.time >= view.schedule.get_deadline(contact.time)
+    shares_nothing = record.privacy and record.privacy.shares_nothing
     activity = find_first_true(
         quarantined=progress.quarantine,
-        site_paused=site.paused,
-        outside_hours=not site.is_within_hours(view.time),
-        busy=is_busy,
+        not_sharing=shares_nothing and reason != Reason.IDENTITY_MISMATCH,
+        site_paused=site.paused and not shares_nothing,
+        outside_hours=not site.is_within_hours(view.time) and not shares_nothing,
+        busy=is_busy and not shares_nothing,
         other_model=reason == Reason.IDENTITY_MISMATCH,
+        privacy_mismatch=reason == Reason.PRIVACY_MISMATCH,
         other_interval=lacks_data and has_other_interval,
         collecting_rows=is_new and not faults,
         no_rows=is_new and faults == DeviceFault.STALE,
@@ -97,6 +100,7 @@ def classify_record(record, view):
         repeated_transfer=is_today and reason == Reason.TOO_MANY_REPEATS,
         catching_up=is_today and reason == Reason.CATCHING_UP,
         staged=progress.acknowledged_version == view.head.version,
+        allowance_spent=record.privacy and record.privacy.is_spent,
         no_update=is_selected and has_missed,
         late_update=receipt.reason == Reason.VERSION_CLOSED,
         invalid_update=receipt.reason in (Reason.INVALID_PAYLOAD, Reason.NORM_EXCEEDED),

@@ -74,4 +74,7 @@ def create_random_record(generator, number, view, site_count=5):
         secret_generation=choose([0, 1]),
     )
     agent = records.AgentReport(choose([0, 3001, 4000]), faults, choose([0, 60, 60, 300]))
-    return records.DeviceRecord(enrollment, ledger, agent, progress)
+    privacy = {3: records.PrivacyState(shares_nothing=True), 7: records.PrivacyState(is_spent=True)}
+    return records.DeviceRecord(
+        enrollment, ledger, agent, progress, privacy=privacy.get(number % 23)
+    )

@@ -27,6 +27,8 @@ class RunDescription(_Array):
     upload_limits: tuple[int, ...] = ()
     """The planned `upload_bytes` of an assignment, by its widest shell."""
     first_day_upload_limits: tuple[int, ...] = ()
+    privacy_epsilon: float | None = None
+    is_privacy_yearly: bool = False
 
 
 class PayloadRange(_Array):
@@ -66,6 +68,9 @@ class CheckInSent(DeviceEvent, tag=1):
     spent_bytes: float = math.inf
     carried_bytes: float = math.inf
     regression_percent: int | None = None
+    shares_nothing: bool = False
+    optional_fields: tuple[str, ...] = ()
+    """Under a privacy setting: the names of the fields that differ from their defaults."""
 
     def get_spent_bytes(self, ledger_day: int) -> float:
         """Return the wire bytes of `ledger_day` that the device's meter has used or reserved."""
@@ -141,6 +146,11 @@ class BackupRestored(DeviceEvent, tag=13):
     """Of the device's update that the restored cluster has staged on `version`."""
 
 
+class SampleDrawn(DeviceEvent, tag=20):
+    time: float
+    epsilon: float
+
+
 class VersionClaim(_Array):
     """The coordinator's record of a version. The tuples have one item for each shell."""
 
@@ -190,6 +200,7 @@ Event = (
     | BackupRestored
     | ClusterObserved
     | HistoryClosed
+    | SampleDrawn
 )
 
 

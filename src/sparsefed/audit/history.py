@@ -10,7 +10,7 @@ that the cluster can have.
 import struct
 import zlib
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import MISSING, dataclass, fields
 from itertools import pairwise
 from pathlib import Path
 from typing import Any, BinaryIO, Self
@@ -85,6 +85,7 @@ class HistoryWriter:
         if isinstance(message, UpdateHeader):
             self._record_upload(device_number, _get_update_name(message), payload)
             return
+        is_restricted = message.shares_nothing or self.description.privacy_epsilon is not None
         self._append(
             events.CheckInSent(
                 device_number,
@@ -96,6 +97,8 @@ class HistoryWriter:
                 message.spent_bytes,
                 message.carried_bytes,
                 message.regression_percent,
+                message.shares_nothing,
+                _list_optional_fields(message) if is_restricted else (),
             )
         )
 
@@ -131,6 +134,9 @@ class HistoryWriter:
         """Record that the device now forecasts with `lattice`, its active slice of `version`."""
         checksums = compute_lattice_checksums(lattice, self.description.shell_bounds)
         self._append(events.VersionActivated(device_number, version, checksums))
+
+    def record_sample(self, device_number: int, time: float, epsilon: float) -> None:
+        self._append(events.SampleDrawn(device_number, time, epsilon))
 
     def record_epoch(self, device_number: int, epoch_id: int) -> None:
         self._append(events.EpochEntered(device_number, epoch_id))
@@ -261,6 +267,14 @@ def _split_frames(data: memoryview, path: Path) -> Iterator[memoryview]:
         if zlib.crc32(frame := data[start:stop]) != checksum:
             raise InputError(f"{path} is corrupt at offset {start}")
         yield frame
+
+
+def _list_optional_fields(check_in: CheckIn) -> tuple[str, ...]:
+    return tuple(
+        field.name
+        for field in fields(check_in)
+        if field.default is not MISSING and getattr(check_in, field.name) != field.default
+    )
 
 
 def _get_update_name(header: UpdateHeader) -> UpdateName:

@@ -16,6 +16,7 @@ from sparsefed.audit.catch_up import (
 from sparsefed.audit.charges import ChargeTracker
 from sparsefed.audit.epochs import check_epoch_order, split_epochs
 from sparsefed.audit.history import PAYLOADS_FILE_NAME, read_history
+from sparsefed.audit.privacy import check_privacy
 from sparsefed.audit.result import Violation
 from sparsefed.audit.updates import Update, UpdateTracker
 from sparsefed.audit.wire_bytes import check_wire_bytes, sum_wire_bytes
@@ -74,6 +75,7 @@ def audit_shard(directory: Path) -> ShardSummary:
         _audit_budget(summary, device_events, upload_limits)
         _audit_versions(summary, device_number, device_events)
         summary.violations += _check_disclosure(device_events)
+        summary.violations += check_privacy(description, device_events)
     return summary
 
 

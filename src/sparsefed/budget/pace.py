@@ -38,8 +38,12 @@ class Pace(StrEnum):
 
 
 def is_pace_automatic(settings: Settings) -> bool:
-    """Return False if the operator has chosen the round length or the number of contacts."""
-    return settings.round_seconds is None and settings.get_recipe().maximum_daily_contacts is None
+    """Return False if the operator has chosen the round length or the number of contacts.
+
+    With local privacy, no report shows the progress, and a device has no second update.
+    """
+    is_chosen = settings.round_seconds or settings.get_recipe().maximum_daily_contacts
+    return not is_chosen and settings.privacy_epsilon is None
 
 
 def _choose_budget_share(daily_bytes: int) -> float:

@@ -5,6 +5,7 @@ import math
 import msgspec
 
 from sparsefed.budget.pace import Pace, compute_downlink_factor
+from sparsefed.budget.privacy import PrivacyPlan
 from sparsefed.budget.recipe import Recipe
 from sparsefed.units import SECONDS_PER_DAY
 
@@ -61,6 +62,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """The duration of the fast pace. The default is that of release 0.2.0."""
     is_outdated: bool = False
     """True if a migration has changed the settings, until the leader plans again."""
+    privacy: PrivacyPlan | None = None
+    """Set if, and only if, the cluster has local differential privacy."""
 
     @property
     def rounds_per_day(self) -> float:

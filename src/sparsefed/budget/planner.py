@@ -29,6 +29,11 @@ from sparsefed.budget.pace import (
     limit_daily_contacts,
 )
 from sparsefed.budget.plan import Plan, ShellPlan, TierPlan
+from sparsefed.budget.privacy import (
+    count_version_updates,
+    create_privacy_plan,
+    derive_private_settings,
+)
 from sparsefed.budget.recipe import Downlink, Recipe
 from sparsefed.budget.regularization import (
     compute_input_noise,
@@ -88,16 +93,22 @@ def create_plan(
     cohort_size = sum(
         count / plan.tiers[tier].period_slots for tier, count in participant_counts.items()
     )
-    return replace(plan, quorum=_choose_quorum(settings, cohort_size))
+    return replace(plan, quorum=_choose_quorum(settings, cohort_size, participant_counts))
 
 
-def _choose_quorum(settings: Settings, cohort_size: float) -> int:
-    return settings.quorum or max(math.floor(QUORUM_SHARE * cohort_size), 1)
+def _choose_quorum(settings: Settings, cohort_size: float, device_counts: Mapping[int, int]) -> int:
+    device_count = sum(device_counts.values())
+    if privacy := create_privacy_plan(settings, device_count):
+        cohort_size = count_version_updates(privacy, cohort_size, device_count)
+    quorum = settings.quorum or math.floor(QUORUM_SHARE * cohort_size)
+    return max(quorum, settings.minimum_update_count or 1)
 
 
 def _plan_fleet(
     manifest: Manifest, settings: Settings, device_counts: Mapping[int, int], pace: Pace
 ) -> Plan:
+    device_count = sum(device_counts.values())
+    settings = derive_private_settings(settings, manifest, device_count)
     planner = _Planner(manifest, settings, device_counts, pace)
     round_count, cohort_size = planner.choose_rounds()
     shortest_periods = planner.compute_shortest_periods(round_count)
@@ -117,7 +128,7 @@ def _plan_fleet(
     return Plan(
         daily_bytes=planner.daily_bytes,
         round_seconds=round_seconds,
-        quorum=_choose_quorum(settings, cohort_size),
+        quorum=_choose_quorum(settings, cohort_size, device_counts),
         contact_overhead_bytes=CONTACT_OVERHEAD_BYTES,
         maximum_shell_count=max(planner.shell_counts.values()),
         tiers={
@@ -138,8 +149,9 @@ def _plan_fleet(
         pace=pace,
         contacts_per_turn=contacts_per_turn,
         fast_seconds=planner.fast_seconds,
-        input_noise=compute_input_noise(sum(device_counts.values())),
+        input_noise=compute_input_noise(device_count),
         wide_round_share=planner.wide_round_share,
+        privacy=create_privacy_plan(settings, device_count),
     )
 
 
@@ -243,7 +255,7 @@ class _Planner:
         round_count = SECONDS_PER_DAY / (settings.round_seconds or self._shortest_round_seconds)
         required_size = settings.cohort_size or max(
             min(self.recipe.minimum_cohort_size, self._fleet_size / 4),
-            (settings.quorum or 0) / (2 * QUORUM_SHARE),
+            max(settings.quorum or 0, settings.minimum_update_count or 0) / (2 * QUORUM_SHARE),
         )
         if settings.round_seconds is None:
             supplied_size = min(required_size, self._fleet_size)

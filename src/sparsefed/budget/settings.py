@@ -9,6 +9,7 @@ import msgspec
 from sparsefed.budget.recipe import PRESETS, Preset, Recipe, change_recipe
 from sparsefed.errors import InputError
 from sparsefed.protocol.addresses import ADDRESS_PATTERN, MAXIMUM_ANNOUNCED_COUNT, parse_address
+from sparsefed.protocol.privacy import MAXIMUM_EPSILON, MINIMUM_EPSILON
 from sparsefed.protocol.widening import Widening
 from sparsefed.units import SECONDS_PER_DAY
 
@@ -47,6 +48,12 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     """Announced to the devices, which prefer them to the addresses in their credentials."""
     widening: Widening | None = None
     """For the sites without their own. `None` is `DEFAULT_WIDENING`."""
+    privacy_epsilon: float | None = None
+    """Of the local differential privacy of each update. `None`: updates are not randomized."""
+    is_privacy_yearly: bool = False
+    """Whether a device has one randomized update a year, instead of one in its life."""
+    minimum_update_count: int | None = None
+    """No version with fewer updates is served or exported."""
 
     def get_recipe(self) -> Recipe:
         return self.recipe or PRESETS[self.preset]
@@ -57,6 +64,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
             "daily_bytes": (self.daily_bytes, MAXIMUM_DAILY_BYTES),
             "cohort_size": (self.cohort_size, 10**9),
             "quorum": (self.quorum, 10**9),
+            "minimum_update_count": (self.minimum_update_count, 10**9),
             "round_seconds": (self.round_seconds, SECONDS_PER_DAY),
             "shortest_round_seconds": (self.get_recipe().shortest_round_seconds, SECONDS_PER_DAY),
             "maximum_daily_contacts": (self.get_recipe().maximum_daily_contacts, 10**9),
@@ -70,6 +78,19 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
             if not re.match(ADDRESS_PATTERN, address):
                 raise InputError(f"the device address {address!r} is not a valid HOST:PORT")
             parse_address(address)
+        self._check_privacy()
+
+    def _check_privacy(self) -> None:
+        if (epsilon := self.privacy_epsilon) is None:
+            if self.is_privacy_yearly:
+                raise InputError("a yearly privacy allowance needs an epsilon")
+        elif not MINIMUM_EPSILON <= epsilon <= MAXIMUM_EPSILON:
+            raise InputError(
+                f"the privacy epsilon must be between {MINIMUM_EPSILON} and {MAXIMUM_EPSILON:g}, "
+                f"not {epsilon}"
+            )
+        elif self.preset != "default":
+            raise InputError(f"a privacy epsilon needs the preset default, not {self.preset}")
 
 
 def apply_changes(settings: Settings, changes: Mapping[str, Any]) -> Settings:
@@ -82,6 +103,9 @@ def apply_changes(settings: Settings, changes: Mapping[str, Any]) -> Settings:
     fixed_values = {
         "preset": (settings.preset, changed.preset),
         "downlink": (settings.get_recipe().downlink, changed.get_recipe().downlink),
+        # The enrollments have these.
+        "privacy_epsilon": (settings.privacy_epsilon, changed.privacy_epsilon),
+        "is_privacy_yearly": (settings.is_privacy_yearly, changed.is_privacy_yearly),
     }
     for name, (current, requested) in fixed_values.items():
         if current != requested:

@@ -22,6 +22,7 @@ from sparsefed.budget.plan import RETAINED_VERSION_COUNT, Plan
 from sparsefed.budget.settings import MAXIMUM_DAILY_BYTES
 from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
+from sparsefed.protocol.privacy import Sharing
 from sparsefed.protocol.slack import (
     MINIMUM_CHANGED_DAILY_BYTES,
     compute_download_slack_bytes,
@@ -54,6 +55,7 @@ class SiteSettings(
     time_zone: str | None = None
     paused: bool = False
     widening: Widening | None = None
+    sharing: Sharing | None = None
 
     def check_hours(self) -> None:
         """Raise InputError unless `find_training_window` can use the values on every node."""

@@ -35,7 +35,7 @@ _FORECASTER_OPTIONS = (
     "target_scale",
 )
 _CONFIG_OPTIONS = ("gateway_count", "device_addresses", "simulated_start_time")
-_CREATION_SETTINGS = (*SETTING_OPTIONS, "preset")
+_CREATION_SETTINGS = (*SETTING_OPTIONS, "preset", "privacy_epsilon", "is_privacy_yearly")
 _MODEL_FILE_OPTIONS = ("scenario", "manifest")
 _MAXIMUM_HORIZON_STEPS = 100_000  # Over a day even with one row per second.
 
@@ -62,6 +62,17 @@ def add_creation_arguments(parser: argparse.ArgumentParser) -> None:
     add("--preset", choices=list(PRESETS), help="a baseline, with the lattice that it needs")
     for name, (parse_number, description) in SETTING_OPTIONS.items():
         add(format_option(name), type=parse_number, help=description)
+    add = parser.add_argument_group("local differential privacy").add_argument
+    add(
+        "--privacy-epsilon", type=float, metavar="X", help="each device sends one randomized update"
+    )
+    add(
+        "--privacy-yearly",
+        dest="is_privacy_yearly",
+        action="store_const",
+        const=True,
+        help="one such update a year, instead of one in a device's life",
+    )
     add = parser.add_argument_group("simulation").add_argument
     add("--scenario", type=Path, help="take the model, settings and simulated clock from this file")
     add("--simulated-start-time", type=float, help="start a simulated clock at this Unix time")

@@ -1,6 +1,7 @@
 """`sparsefed plan`."""
 
 import argparse
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
@@ -14,7 +15,10 @@ from sparsefed.budget.breakdown import (
     TierBreakdown,
     compute_breakdown,
 )
+from sparsefed.budget.plan import Plan
+from sparsefed.budget.privacy import RECOMMENDED_DEVICE_COUNT, PrivacyPlan
 from sparsefed.simulation.scenario.setup import prepare_run
+from sparsefed.units import SECONDS_PER_HOUR
 
 _SECTIONS = (
     (
@@ -64,8 +68,23 @@ def run_command(arguments: argparse.Namespace) -> int:
     )
     if plan.wide_round_share < 1 < plan.maximum_shell_count:
         print(f"Outer shells train in {plan.wide_round_share:.0%} of the rounds; bytes are means")
+    if plan.privacy:
+        print(*_describe_privacy(plan, plan.privacy), sep="\n")
     Console().print(_create_table(breakdowns))
     return 0
+
+
+def _describe_privacy(plan: Plan, privacy: PrivacyPlan) -> Iterator[str]:
+    device_count = sum(tier.device_count for tier in plan.tiers.values())
+    hours = device_count / plan.cohort_size * plan.round_seconds / SECONDS_PER_HOUR
+    yield f"Privacy: {privacy.describe()}"
+    yield (
+        f"{privacy.initial_share * device_count:,.0f} devices are spent after {hours:,.1f} hours, "
+        f"and then {privacy.count_daily_updates(device_count):,.0f} a day. "
+        "The table's uplink is that of a device that is not spent"
+    )
+    if device_count < RECOMMENDED_DEVICE_COUNT:
+        yield f"Noise takes most of what training adds below {RECOMMENDED_DEVICE_COUNT:,} devices"
 
 
 def _create_table(breakdowns: dict[int, TierBreakdown]) -> Table:

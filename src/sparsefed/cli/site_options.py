@@ -13,8 +13,9 @@ from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.cluster.config.site_budget_file import save_site_budgets
 from sparsefed.errors import InputError
 from sparsefed.operations.changes.requests import update_site
+from sparsefed.protocol.privacy import SHARINGS
 
-_SITE_OPTIONS = ("training_hours", "time_zone", "paused")
+_SITE_OPTIONS = ("training_hours", "time_zone", "paused", "sharing")
 
 
 def add_site_arguments(parser: argparse.ArgumentParser) -> None:
@@ -26,6 +27,11 @@ def add_site_arguments(parser: argparse.ArgumentParser) -> None:
         "--training-hours", metavar="HH:MM-HH:MM|auto", help="local time; auto: at any time"
     )
     group.add_argument("--time-zone", metavar="ZONE|auto", help="such as Europe/Prague")
+    group.add_argument(
+        "--sharing",
+        choices=SHARINGS,
+        help="none: the site's devices get every version, but send no update and no report",
+    )
     pause = group.add_mutually_exclusive_group()
     for option, is_paused in (("--pause", True), ("--resume", False)):
         pause.add_argument(
@@ -40,7 +46,7 @@ def add_site_arguments(parser: argparse.ArgumentParser) -> None:
 
 def get_site_changes(arguments: argparse.Namespace) -> dict[str, object]:
     values = {name: value for name, value in vars(arguments).items() if name in _SITE_OPTIONS}
-    return {name: None if value == "auto" else value for name, value in values.items()}
+    return {name: None if value in ("auto", "updates") else value for name, value in values.items()}
 
 
 def parse_site_settings(items: Sequence[Sequence[str]]) -> dict[str, dict[str, Any]]:
@@ -68,7 +74,9 @@ def record_site_budgets(arguments: argparse.Namespace, sites: Mapping[str, SiteS
 
 def configure_site(arguments: argparse.Namespace, setting_changes: dict[str, object]) -> None:
     if arguments.site is None:
-        raise InputError("--training-hours, --time-zone, --pause and --resume need --site")
+        raise InputError(
+            "--training-hours, --time-zone, --sharing, --pause and --resume need --site"
+        )
     if names := setting_changes.keys() - {"daily_bytes", "widening"}:
         raise InputError(f"{format_option(min(names))} applies to the whole fleet, not to --site")
     with connect_operator(arguments) as client:
@@ -85,5 +93,7 @@ def configure_site(arguments: argparse.Namespace, setting_changes: dict[str, obj
     print(f"training_hours = {site.training_hours or 'auto'}")
     print(f"time_zone = {site.time_zone or 'auto'}")
     print(f"paused = {str(site.paused).lower()}")
+    if site.sharing:
+        print(f"sharing = {site.sharing}")
     if site.widening:
         print(f"widening = {site.widening}")

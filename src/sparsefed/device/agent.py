@@ -8,6 +8,9 @@ import contextlib
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 
+import numpy as np
+from numpy.typing import NDArray
+
 from sparsefed.device.local_model import LocalModel
 from sparsefed.device.observer import Observer
 from sparsefed.device.state.state_files import load_record, overwrite_record
@@ -17,7 +20,14 @@ from sparsefed.device.trainer import Trainer, prepare_train_call, set_input_nois
 from sparsefed.model.manifest import Manifest
 from sparsefed.model.weights import FlatWeights
 from sparsefed.protocol.credentials import Credential
-from sparsefed.protocol.messages import CheckIn, Identity, Reply, UpdateHeader, compute_fingerprint
+from sparsefed.protocol.messages import (
+    Assignment,
+    CheckIn,
+    Identity,
+    Reply,
+    UpdateHeader,
+    compute_fingerprint,
+)
 from sparsefed.protocol.tiers import get_shell_count
 from sparsefed.version import VERSION_CODE
 
@@ -147,6 +157,13 @@ class Agent:
         assignment = reply.assignment
         if assignment is None or not self.is_ready_for(reply):
             return
+        if (workspace := self.compute_change(trainer, assignment, should_continue)) is not None:
+            self.updates.create_update(workspace, reply.head_version, assignment)
+
+    def compute_change(
+        self, trainer: Trainer, assignment: Assignment, should_continue: Callable[[], bool]
+    ) -> NDArray[np.float32] | None:
+        """Return the workspace with the local change, or None if the trainer had no data."""
         shell_count, step_count = assignment.shell_count, assignment.step_count
         seed = self.credential.device_number << 32 | self.updates.sequence
         set_input_noise(trainer, assignment.input_noise_percent / 100)
@@ -157,5 +174,4 @@ class Agent:
             has_data = trainer.train(
                 weights, shell_count, step_count, assignment.learning_rate, seed, should_continue
             )
-        if has_data:
-            self.updates.create_update(workspace, reply.head_version, assignment)
+        return workspace if has_data else None

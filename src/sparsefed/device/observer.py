@@ -36,6 +36,9 @@ class Observer:
     def record_change(self, sequence: int, change: NDArray[np.int32]) -> None:
         """`change` becomes produced mass if the update `sequence` is saved, which happens next."""
 
+    def record_sample(self, epsilon: float) -> None:
+        """The device has counted a randomized sample, and draws it next."""
+
     def record_dropped_change(self, cause: str) -> None:
         """A local change was dropped before it became produced mass."""
 
@@ -101,6 +104,9 @@ class LoggingObserver(Observer):
             required_bytes,
             daily_bytes,
         )
+
+    def record_sample(self, epsilon: float) -> None:
+        _logger.info("randomized a change with epsilon %g; the allowance is spent", epsilon)
 
     def record_dropped_change(self, cause: str) -> None:
         _logger.warning("dropped a local change: %s", cause)

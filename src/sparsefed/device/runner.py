@@ -3,6 +3,7 @@
 import bisect
 import dataclasses
 import math
+import os
 import random
 from collections.abc import Generator, Iterator
 from http import HTTPStatus
@@ -20,6 +21,8 @@ from sparsefed.device.host import Host
 from sparsefed.device.http_response import Response
 from sparsefed.device.meter import BudgetExhaustedError, WireMeter, generate_save_intervals
 from sparsefed.device.metered_socket import estimate_wire_bytes
+from sparsefed.device.privacy.guard import PrivacyGuard
+from sparsefed.device.privacy.randomizer import RandomSource
 from sparsefed.device.reporter import Reporter
 from sparsefed.device.routing.announcements import AnnouncedAddresses
 from sparsefed.device.schedule import ContactSchedule, compute_affordable_seconds
@@ -52,6 +55,7 @@ _REPLY_BYTES = 160
 # A crash loses at most this much of a download.
 _DOWNLOAD_CHUNK_BYTES = 1 << 18
 _MINIMUM_UPLOAD_SECONDS = 1.0
+_MAXIMUM_PRIVATE_TRAINING_SECONDS = 120.0
 _PERMANENT_STATUS_SECONDS = 900.0
 _PERMANENT_STATUSES = (HTTPStatus.UNAUTHORIZED, HTTPStatus.UPGRADE_REQUIRED)
 _EXCHANGE_ERRORS = (
@@ -76,6 +80,7 @@ class Runner:
         seed: int | None = None,
         renewal: CredentialRenewal | None = None,
         address_storage: StateStorage | None = None,
+        random_source: RandomSource = os.urandom,
     ) -> None:
         """`address_storage` has the announced addresses and budget, which outlast the state."""
         self._renewal = renewal
@@ -85,6 +90,14 @@ class Runner:
         self._host = host or Host()
         self.meter = WireMeter(
             agent.storage, agent.credential, self._host.get_uptime, agent.observer, address_storage
+        )
+        self._privacy = PrivacyGuard(
+            agent.credential,
+            agent.storage,
+            self._host,
+            agent.observer,
+            address_storage,
+            random_source,
         )
         self._schedule = ContactSchedule(
             agent.storage, self._host, agent.observer, random.Random(seed)
@@ -120,7 +133,11 @@ class Runner:
             yield max(self._schedule.next_contact, now)
             # A device that stays busy does not train, but must get a rollback.
             busy_deadline = self._schedule.get_busy_deadline()
-            while self._host.is_busy() and self._host.get_uptime() < busy_deadline:
+            while (
+                not self._privacy.is_restricted
+                and self._host.is_busy()
+                and self._host.get_uptime() < busy_deadline
+            ):
                 yield self._host.get_uptime() + BUSY_POLL_SECONDS
             is_renewal_due = self._renewal is not None and self._renewal.is_due
             wire_bytes = CREDENTIAL_WIRE_BYTES if is_renewal_due else CHECK_IN_WIRE_BYTES
@@ -146,6 +163,8 @@ class Runner:
                 break
             if reply.action is Action.CHECK_IN:
                 reply = self._send_check_in()
+            elif self._privacy.shares_nothing:
+                break
             elif reply.action is Action.TRAIN and not (yield from self._train_assignment(reply)):
                 self._transport.close()
                 self._schedule.wait_for_next_round()
@@ -168,6 +187,16 @@ class Runner:
         assignment = self._fit_assignment(reply.assignment)
         if not timer.has_time() or not assignment.nonzero_count:
             return False
+        if self._privacy.randomizes_updates:
+            if assignment != reply.assignment:
+                return False  # Gateways refuse a part of a sample.
+            # The time of the upload must not reveal how long training took, or waited.
+            now = self._host.get_uptime()
+            seconds = min((self._deadline - now) / 2, _MAXIMUM_PRIVATE_TRAINING_SECONDS)
+            timer = TrainingTimer(self._host, now + seconds, seconds / 4)
+            self._privacy.create_update(self._agent, self._trainer, reply, timer.should_continue)
+            yield now + seconds
+            return True
         reply = dataclasses.replace(reply, assignment=assignment)
         self._agent.train(self._trainer, reply, timer.should_continue)
         yield self._host.get_uptime()
@@ -196,7 +225,8 @@ class Runner:
             address_checksum=self._addresses.checksum,
             segment_bytes=compute_segment_bytes(daily_bytes),
         )
-        message = self._reporter.add_reports(message)
+        if not self._privacy.is_restricted:  # Even the time that they take follows the telemetry.
+            message = self._reporter.add_reports(message)
         if self._renewal is not None:
             message = self._renewal.add_key_digest(message)
         start = self._host.get_uptime()
@@ -232,7 +262,7 @@ class Runner:
 
     def _upload_update(self) -> Reply | None:
         header = self._agent.create_upload_header()
-        if header is None:
+        if header is None or not self._privacy.may_upload(header):
             return None
         payload = self._agent.updates.read_payload()
         self._prepare_connection(len(payload))
@@ -242,6 +272,8 @@ class Runner:
         self, message: CheckIn | UpdateHeader, payload: bytes
     ) -> tuple[Reply, Response]:
         """Send `message`, and handle everything in its reply except the parts."""
+        if isinstance(message, CheckIn):
+            message = self._privacy.restrict_check_in(message, self._agent.updates)
         agent, credential, self._message = self._agent, self._agent.credential, message
         body = framing.encode_request(credential.device_number, credential.secret, message)
         agent.observer.record_request(message, payload)
@@ -258,6 +290,7 @@ class Runner:
         self._schedule.adopt_regular_contact(reply)
         self.meter.synchronize(reply)
         self._host.record_coordinator_time(reply.time)
+        self._privacy.receive_reply(message, reply)
         agent.receive_verdict(reply)
         self._addresses.receive_reply(reply)
         if self._renewal is not None:

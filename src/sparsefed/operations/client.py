@@ -41,6 +41,7 @@ from sparsefed.operations.enrollment import (
 )
 from sparsefed.operations.messages import RollbackRequest, StagedUpdateStatus
 from sparsefed.protocol.credentials import Credential, compute_location_digest
+from sparsefed.protocol.privacy import Sharing
 
 ItemT = TypeVar("ItemT")
 ResponseT = TypeVar("ResponseT")
@@ -171,13 +172,14 @@ class OperatorClient:
         revoked_ids: frozenset[str] = frozenset(),
         rename_sites: bool = False,
         report_moves: Callable[[list[str]], object] = len,
+        sharing: Sharing | None = None,
     ) -> list[Credential]:
         """Enroll (device_id, site, tier) rows, and return their credentials in the same order.
 
         A known device gets its existing credential. A revoked one is omitted, unless
         `replace_revoked` gives it a new device number and secret. `revoked_ids` include those
         whose record a restore has lost. A known device with another site has moved, and its ID goes
-        to `report_moves`, unless `rename_sites` is set.
+        to `report_moves`, unless `rename_sites` is set. Without `sharing`, it keeps its setting.
         """
         inventory = deduplicate_inventory(map(InventoryRow._make, rows))
         credentials = {}
@@ -189,6 +191,7 @@ class OperatorClient:
                 replace_revoked,
                 revoked_ids=revoked_ids.intersection(row.device_id for row in batch),
                 rename_sites=rename_sites,
+                sharing=sharing,
             )
             for batch in batches
         ]
@@ -344,6 +347,7 @@ class OperatorClient:
 def _create_credentials(
     request: EnrollmentRequest, response: EnrollmentResponse
 ) -> dict[str, Credential]:
+    unshared_ids, checked_in_ids = set(response.unshared_ids), set(response.checked_in_ids)
     return {
         row.device_id: Credential(
             device_id=row.device_id,
@@ -357,6 +361,11 @@ def _create_credentials(
             location_digest=response.location_digests.get(row.device_id)
             or compute_location_digest(row.device_id, row.site),
             retired_secret_digests=response.retired_secret_digests.get(row.device_id, ()),
+            sharing="none" if row.device_id in unshared_ids else "updates",
+            site_sharing="none" if row.site in response.unshared_sites else "updates",
+            privacy_epsilon=response.privacy_epsilon,
+            is_privacy_yearly=response.is_privacy_yearly,
+            has_checked_in=row.device_id in checked_in_ids,
         )
         for row in request.devices
         if (issued := response.secrets.get(row.device_id))

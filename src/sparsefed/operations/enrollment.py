@@ -42,6 +42,7 @@ from sparsefed.protocol.credentials import (
     is_of_first_release,
 )
 from sparsefed.protocol.messages import DIGEST_BYTES, compute_digest
+from sparsefed.protocol.privacy import Sharing
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.storage.metadata import Entry, MetadataStore, MetadataUnavailableError
 
@@ -86,6 +87,8 @@ class EnrollmentRequest(msgspec.Struct, frozen=True):
     """Whether a row with another site only renames it. Otherwise the unit deletes its telemetry."""
     reads_secrets: bool = False
     """Whether a dry run returns the secrets, provided that the request would change no record."""
+    sharing: Sharing | None = None
+    """`None`: a known device, and the replacement of a revoked one, keeps its setting."""
 
     def __post_init__(self) -> None:
         digests = self.factory_key_digests
@@ -113,7 +116,7 @@ class EnrollmentRequest(msgspec.Struct, frozen=True):
 
     def describe_devices(self) -> dict[str, object]:
         """Return what the request changes, by device ID."""
-        options = self.replace_revoked, self.replace_units, self.rename_sites
+        options = self.replace_revoked, self.replace_units, self.rename_sites, self.sharing
         return {
             row.device_id: (row, self.factory_key_digests.get(row.device_id), options)
             for row in self.devices
@@ -146,6 +149,13 @@ class EnrollmentResponse(msgspec.Struct, frozen=True):
     """Those that are not `compute_location_digest` of the device's row."""
     moved_ids: list[str] = []
     """The devices that the request has moved to another site."""
+    unshared_ids: list[str] = []
+    """The devices that are enrolled with sharing `none`."""
+    unshared_sites: frozenset[str] = frozenset()
+    privacy_epsilon: float | None = None
+    is_privacy_yearly: bool = False
+    checked_in_ids: list[str] = []
+    """With `privacy_epsilon`: the devices that already have an allowance."""
 
 
 @dataclass
@@ -155,11 +165,15 @@ class EnrollmentReport:
     reused_key_ids: list[str] = field(default_factory=list)
     location_digests: dict[str, bytes] = field(default_factory=dict)
     moved_ids: list[str] = field(default_factory=list)
+    unshared_ids: list[str] = field(default_factory=list)
+    checked_in_ids: list[str] = field(default_factory=list)
 
     def merge(self, other: Self) -> None:
         self.reused_key_ids += other.reused_key_ids
         self.location_digests |= other.location_digests
         self.moved_ids += other.moved_ids
+        self.unshared_ids += other.unshared_ids
+        self.checked_in_ids += other.checked_in_ids
 
 
 class _EnrollmentResult(NamedTuple):
@@ -295,7 +309,8 @@ class Registrar:
         )
         revoked_digests |= request.revoked_key_digests
         epoch_id = results.get_result(context.model.epoch).epoch_id
-        batch = _EnrollmentBatch(view, epoch_id, results.get_result(SECRETS_QUERY), revoked_digests)
+        secrets = results.get_result(SECRETS_QUERY)
+        batch = _EnrollmentBatch(view, epoch_id, secrets, revoked_digests, request.sharing)
         for count, row in enumerate(rows, 1):
             batch.add_row(row, known.get(row.device_id), request)
             if count % BATCH_SIZE == 0:
@@ -348,7 +363,9 @@ class _EnrollmentBatch:
         epoch_id: int,
         cluster_secrets: ClusterSecrets,
         revoked_digests: Collection[bytes | None],
+        sharing: Sharing | None,
     ) -> None:
+        self._sharing = sharing
         self._epoch_id = epoch_id
         self._successions: list[Revocation] = []
         self._cluster_secrets = cluster_secrets
@@ -447,6 +464,7 @@ class _EnrollmentBatch:
             factory_key_digest=key_digest,
             secret_generation=self._cluster_secrets.generation,
             unit_id=generate_unit_id(),
+            shares_nothing=self._shares_nothing(predecessor),
         )
         if predecessor:
             location = _compute_location(predecessor.record.enrollment, row.site, is_rename)
@@ -473,7 +491,11 @@ class _EnrollmentBatch:
                 f"device {row.device_id!r} has another factory key. Correct the inventory, or use "
                 "'sparsefed replace-device' for a new unit"
             )
-        record = device.record.replace_enrollment(site=row.site, factory_key_digest=key_digest)
+        record = device.record.replace_enrollment(
+            site=row.site,
+            factory_key_digest=key_digest,
+            shares_nothing=self._shares_nothing(device),
+        )
         if row.site != (earlier := device.record.enrollment).site:
             record = record.replace_enrollment(
                 location_digest=_compute_location(earlier, row.site, is_rename),
@@ -486,6 +508,11 @@ class _EnrollmentBatch:
         self._change_record(device, record)
         self._issue_secret(device.number, record)
 
+    def _shares_nothing(self, device: StoredDevice | None) -> bool:
+        if self._sharing is None:
+            return device is not None and device.record.enrollment.shares_nothing
+        return self._sharing == "none"
+
     def _change_record(self, device: StoredDevice, record: DeviceRecord) -> None:
         if record != device.record:
             self.changed_devices.append(device._replace(record=record))
@@ -496,6 +523,10 @@ class _EnrollmentBatch:
             self._cluster_secrets.current, number, enrollment.enrollment_id
         )
         self.secrets[enrollment.device_id] = IssuedSecret(number, secret)
+        if enrollment.shares_nothing:
+            self.report.unshared_ids.append(enrollment.device_id)
+        if record.privacy and self._view.control.plan.privacy:
+            self.report.checked_in_ids.append(enrollment.device_id)
         if enrollment.location_digest:
             self.report.location_digests[enrollment.device_id] = enrollment.location_digest
 

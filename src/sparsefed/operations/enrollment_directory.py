@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.device.meter import METER_FILE_NAME, write_first_meter
+from sparsefed.device.privacy.allowance import ALLOWANCE_FILE_NAME, write_first_allowance
 from sparsefed.device.state.epochs import (
     ENROLLED_MODEL_FILE_NAME,
     EPOCH_FILE_NAME,
@@ -106,10 +107,12 @@ def _write_device_files(
     if not credential_path.exists():
         state_directory.mkdir(mode=0o700, exist_ok=True)
         write_first_meter(state, credential)
+        write_first_allowance(state, credential)
         write_first_epoch(state, model_digest)
     elif state_directory.is_dir():
         # An agent's `epoch` has the epochs that it has left, and the digest of its state's model.
-        is_unused = {path.name for path in state_directory.iterdir()} == _FIRST_STATE_NAMES
+        names = {path.name for path in state_directory.iterdir()} - {ALLOWANCE_FILE_NAME}
+        is_unused = names == _FIRST_STATE_NAMES
         name = EPOCH_FILE_NAME if is_unused else ENROLLED_MODEL_FILE_NAME
         write_first_epoch(state, model_digest, name)
     for name, content in state.files.items():

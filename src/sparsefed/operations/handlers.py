@@ -184,6 +184,13 @@ class OperatorHandlers:
             reused_key_ids=report.reused_key_ids,
             location_digests=report.location_digests,
             moved_ids=report.moved_ids,
+            unshared_ids=report.unshared_ids,
+            unshared_sites=frozenset(
+                name for name, site in view.sites.items() if site.sharing == "none"
+            ),
+            privacy_epsilon=view.control.settings.privacy_epsilon,
+            is_privacy_yearly=view.control.settings.is_privacy_yearly,
+            checked_in_ids=report.checked_in_ids,
             retired_secret_digests=compute_retired_secret_digests(secrets, cluster_secrets),
         )
         return create_json_response(response)

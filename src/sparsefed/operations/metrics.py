@@ -171,6 +171,10 @@ def _create_fleet_metrics(fleet: FleetSummary) -> Iterator[Metric]:
         "Devices that have not exchanged their secret since the last rotation.",
         fleet.retired_secret_count,
     )
+    yield _create_gauge("unshared_devices", "Devices with sharing none.", fleet.unshared_count)
+    yield _create_gauge(
+        "spent_devices", "Devices whose privacy allowance is spent.", fleet.spent_count
+    )
     yield _create_gauge_family(
         "devices",
         "Enrolled devices.",

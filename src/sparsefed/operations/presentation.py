@@ -64,6 +64,8 @@ def format_time(time: float | None, now: float | None = None) -> str:
 
 
 def describe_model_health(status: ClusterStatus) -> str:
+    if status.plan.privacy:
+        return "not reported, because of local privacy"
     if status.last_good_version is None:
         return "too few devices have compared the model with their regression"
     if status.is_worse_than_regression:
@@ -92,6 +94,20 @@ def list_round_fields(status: ClusterStatus) -> Fields:
         "Budget": f"{plan.daily_bytes:,} bytes per device and day",
         "Last backup": format_time(status.backup_time, status.time),
     }
+
+
+def list_privacy_fields(status: ClusterStatus, fleet: FleetSummary | None) -> Fields:
+    """Return only the settings that are in use."""
+    fields = {}
+    if privacy := status.plan.privacy:
+        fields["Privacy"] = privacy.describe()
+    if fleet and privacy:
+        fields["Spent devices"] = f"{fleet.spent_count:,} of {fleet.total.device_count:,}"
+    if fleet and fleet.unshared_count:
+        fields["Sharing none"] = f"{fleet.unshared_count:,} of {fleet.total.device_count:,} devices"
+    if count := status.settings.minimum_update_count:
+        fields["Minimum updates"] = f"{count:,} in each version that is served or exported"
+    return fields
 
 
 def list_device_fields(device: DeviceStatus) -> Fields:
@@ -199,6 +215,7 @@ def list_site_marks(status: ClusterStatus, name: str, group: GroupSummary) -> li
     marks = {
         "outage": group.has_outage,
         "paused": status.sites.get(name, DEFAULT_SITE_SETTINGS).paused,
+        "sharing none": status.sites.get(name, DEFAULT_SITE_SETTINGS).sharing == "none",
     }
     return [mark for mark, is_set in marks.items() if is_set]
 
@@ -253,12 +270,13 @@ def tabulate_site_settings(status: ClusterStatus) -> TextTable:
             f"{site.daily_bytes or status.plan.daily_bytes:,}",
             f"{site.training_hours} {site.time_zone}" if site.training_hours else "any",
             "yes" if site.paused else "no",
+            site.sharing or "updates",
         )
         for name, site in sorted(
             status.sites.items(), key=lambda item: (not item[1].paused, item[0])
         )
     ]
-    return TextTable(("Site", "Daily bytes", "Training hours", "Paused"), rows)
+    return TextTable(("Site", "Daily bytes", "Training hours", "Paused", "Sharing"), rows)
 
 
 def _format_node(node: NodeStatus, leader_name: str | None) -> tuple[str, ...]:

@@ -18,6 +18,7 @@ from typing import Any
 from sparsefed.documents import parse_json, read_text
 from sparsefed.errors import InputError
 from sparsefed.protocol.messages import DIGEST_BYTES, UNIT_ID_BYTES, compute_digest
+from sparsefed.protocol.privacy import MAXIMUM_EPSILON, MINIMUM_EPSILON, SHARINGS, Sharing
 from sparsefed.protocol.tiers import TIERS
 
 CREDENTIAL_FILE_NAME = "credential.json"
@@ -36,6 +37,12 @@ _FACTORY_KEY_PATTERN = re.compile(r"[!-~]{16,256}")
 # PEM allows text before a certificate.
 _GENERATION_PATTERN = re.compile(r"Generation: (\d{1,9})")
 _UNENROLLED_FIELDS = {"device_id": "", "device_number": 0, "tier": TIERS[0], "secret": "", "day": 0}
+_PRIVACY_DEFAULTS: dict[str, Any] = {
+    "sharing": "updates",
+    "site_sharing": "updates",
+    "privacy_epsilon": None,
+    "is_privacy_yearly": False,
+}
 
 
 @dataclass(frozen=True)
@@ -55,6 +62,13 @@ class Credential:
     """Empty if unknown. It has its own file, because an agent of 0.2.0 refuses a new field."""
     retired_secret_digests: tuple[bytes, ...] = dataclasses.field(default=(), compare=False)
     """Of its secrets before each rotation, if it has no `enrollment_id`. Also in their own file."""
+    sharing: Sharing = "updates"
+    site_sharing: Sharing = "updates"
+    """The site's setting, until a reply has told the device another."""
+    privacy_epsilon: float | None = None
+    is_privacy_yearly: bool = False
+    has_checked_in: bool = dataclasses.field(default=False, compare=False)
+    """Set by an enrollment with `privacy_epsilon`, which then writes no new allowance."""
 
     def encode_location(self) -> bytes:
         """The prefix invalidates a file that is left over from another credential."""
@@ -66,8 +80,8 @@ class Credential:
 
     def to_json(self) -> str:
         fields = dataclasses.asdict(self) | {"secret": self.secret.hex()}
-        del fields["location_digest"], fields["retired_secret_digests"]
-        return json.dumps({"format_version": _FORMAT_VERSION, **fields}, indent=2)
+        del fields["location_digest"], fields["retired_secret_digests"], fields["has_checked_in"]
+        return _encode_fields(fields)
 
     @classmethod
     def from_json(cls, text: str | bytes, **defaults: object) -> "Credential":
@@ -85,6 +99,12 @@ class Credential:
             raise InputError(f"invalid device credential: {error}") from error
 
 
+def _encode_fields(fields: dict[str, Any]) -> str:
+    """An agent before 0.4.0 refuses a file with a privacy setting, which it would not enforce."""
+    fields = {k: v for k, v in fields.items() if (k, v) not in _PRIVACY_DEFAULTS.items()}
+    return json.dumps({"format_version": _FORMAT_VERSION, **fields}, indent=2)
+
+
 def _check_fields(fields: dict[str, Any]) -> None:
     """Reject the values that an edit of the file may have broken."""
     for name, bit_count in {"device_number": 32, "day": 32, "daily_bytes": 63}.items():
@@ -95,10 +115,25 @@ def _check_fields(fields: dict[str, Any]) -> None:
     addresses = fields["addresses"]
     if not isinstance(addresses, list) or not all(isinstance(item, str) for item in addresses):
         raise ValueError(f'addresses {addresses!r} must be a list of "host:port" strings')
+    privacy = _PRIVACY_DEFAULTS | fields
+    for name in ("sharing", "site_sharing"):
+        if privacy[name] not in SHARINGS:
+            raise ValueError(f"{name} {privacy[name]!r} must be one of {SHARINGS}")
+    epsilon = privacy["privacy_epsilon"]
+    if epsilon is not None and not MINIMUM_EPSILON <= epsilon <= MAXIMUM_EPSILON:
+        raise ValueError(
+            f"privacy_epsilon {epsilon!r} must be between {MINIMUM_EPSILON} and {MAXIMUM_EPSILON:g}"
+        )
+    if not isinstance(privacy["is_privacy_yearly"], bool):
+        raise ValueError("is_privacy_yearly must be true or false")
 
 
 def load_credential(enrollment_directory: Path) -> Credential:
     credential = Credential.from_json(read_text(enrollment_directory / CREDENTIAL_FILE_NAME))
+    # A firmware upgrade can bring a stricter image to a unit that has enrolled.
+    with contextlib.suppress(FileNotFoundError, InputError):
+        if load_bootstrap(enrollment_directory).sharing == "none":
+            credential = dataclasses.replace(credential, sharing="none")
     location = _read_prefixed_file(enrollment_directory / LOCATION_FILE_NAME, credential.secret)
     data = _read_prefixed_file(enrollment_directory / SECRET_DIGESTS_FILE_NAME, credential.secret)
     digests = (data[start : start + DIGEST_BYTES] for start in range(0, len(data), DIGEST_BYTES))
@@ -121,16 +156,23 @@ def compute_location_digest(device_id: str, site: str) -> bytes:
 
 
 def encode_bootstrap(
-    addresses: tuple[str, ...], authority_certificate: str, daily_bytes: int
+    addresses: tuple[str, ...],
+    authority_certificate: str,
+    daily_bytes: int,
+    sharing: Sharing = "updates",
+    privacy_epsilon: float | None = None,
+    is_privacy_yearly: bool = False,
 ) -> str:
     """Return the fields that the credentials of all devices share, as JSON."""
     fields = {
-        "format_version": _FORMAT_VERSION,
         "addresses": addresses,
         "authority_certificate": authority_certificate,
         "daily_bytes": daily_bytes,
+        "sharing": sharing,
+        "privacy_epsilon": privacy_epsilon,
+        "is_privacy_yearly": is_privacy_yearly,
     }
-    return json.dumps(fields, indent=2)
+    return _encode_fields(fields)
 
 
 def load_bootstrap(image_directory: Path) -> Credential:

@@ -67,6 +67,9 @@ class Reason(IntEnum):
     IDENTITY_MISMATCH = 14
     SITE_PAUSED = 15
     OUTSIDE_TRAINING_HOURS = 16
+    NOT_SHARING = 17
+    ALLOWANCE_SPENT = 18
+    PRIVACY_MISMATCH = 19
 
     @classmethod
     def _missing_(cls, value: object) -> "Reason | None":
@@ -171,6 +174,12 @@ class CheckIn:
     comparison: Comparison | None = None
     cannot_compare: bool = False
     """Accompanies `error_percent` if the trainer cannot compute a `Comparison`."""
+    shares_nothing: bool = False
+    """The device withholds updates and reports, because of its enrollment or its site."""
+    epsilon_thousandths: int = 0
+    """Of the local differential privacy that the device's enrollment demands. 0: none."""
+    is_allowance_spent: bool = False
+    """With that privacy: the device may draw no sample, and has none to send again."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -286,6 +295,8 @@ class Reply:
     """In the reply to a check-in, unless it has an `identity`. None: the head forecasts."""
     is_next_deferrable: bool = False
     """Whether the next regular contact has the mark of `protocol.priority`."""
+    site_shares_nothing: bool = False
+    """In the reply to a check-in: the site's setting. It never loosens the enrollment's."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -346,6 +357,9 @@ class IssuedCredential:
     key or the request's number. The state is then valid if it already has that ID and `tier`."""
     unit_id: bytes = b""
     """The device's state is valid only if it belongs to this unit."""
+    shares_nothing: bool = False
+    """The enrollment's setting. It never loosens that of the firmware image."""
+    site_shares_nothing: bool = False
 
 
 def compute_fingerprint(identity: Identity) -> int:

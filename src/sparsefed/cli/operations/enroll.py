@@ -5,6 +5,7 @@ import sys
 from pathlib import Path
 
 from sparsefed.cli.options import StoreOnceAction, add_config_argument, connect_operator
+from sparsefed.cli.privacy_options import add_sharing_argument
 from sparsefed.cli.site_moves import add_rename_argument, report_moves
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.cluster.config.revocation_files import collect_revocations
@@ -45,6 +46,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--replace-revoked", action="store_true", help="issue new credentials to revoked devices"
     )
     add_rename_argument(parser)
+    add_sharing_argument(parser)
 
 
 def run_command(arguments: argparse.Namespace) -> int:
@@ -55,7 +57,12 @@ def run_command(arguments: argparse.Namespace) -> int:
         revoked_ids = frozenset(item.device_id for item in revocations)
         moved_ids: list[str] = []
         credentials = client.enroll_devices(
-            rows, arguments.replace_revoked, revoked_ids, arguments.rename_sites, moved_ids.extend
+            rows,
+            arguments.replace_revoked,
+            revoked_ids,
+            arguments.rename_sites,
+            moved_ids.extend,
+            arguments.sharing,
         )
     report_moves(moved_ids)
     output_directory = arguments.output_directory

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from sparsefed.cli.operations.revoke import save_revocations
 from sparsefed.cli.options import StoreOnceAction, add_config_argument, connect_operator
+from sparsefed.cli.privacy_options import add_sharing_argument
 from sparsefed.cli.site_moves import add_rename_argument, report_moves
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.cluster.config.revocation_files import collect_revocations
@@ -33,6 +34,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="receives the files for the firmware image, which hold no secret",
     )
     add_rename_argument(parser)
+    add_sharing_argument(parser)
 
 
 def run_command(arguments: argparse.Namespace) -> int:
@@ -48,6 +50,7 @@ def run_command(arguments: argparse.Namespace) -> int:
                 key_digests,
                 revocations=revocations,
                 rename_sites=arguments.rename_sites,
+                sharing=arguments.sharing,
             )
             report_moves(moved_ids)
             for device_id in reused_key_ids:
@@ -59,7 +62,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             device_count = len(rows) - len(skipped_ids)
             print(f"Devices provisioned: {device_count:,}. Each enrolls at its first boot.")
         if arguments.image_directory:
-            write_image_directory(client, arguments.image_directory)
+            write_image_directory(client, arguments.image_directory, arguments.sharing or "updates")
             print(f"The files for the firmware image are in {arguments.image_directory}.")
     return 0
 

@@ -75,7 +75,9 @@ def _describe_cluster(client: OperatorClient) -> tuple[object, str]:
     lines = [f"{item.severity.name}: {item.cause} {item.advice}" for item in findings]
     sections = [
         "\n".join([get_severity(findings).headline, *lines]),
-        _format_fields(presentation.list_round_fields(status)),
+        _format_fields(
+            presentation.list_round_fields(status) | presentation.list_privacy_fields(status, fleet)
+        ),
         _format_totals(fleet, presentation.tabulate_tiers),
         _format_table(presentation.tabulate_nodes(status)),
     ]

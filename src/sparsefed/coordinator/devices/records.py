@@ -47,6 +47,7 @@ class Enrollment(Record, frozen=True, gc=False):
     """Whether the device may still have rows of an earlier location."""
     has_replaced_key: bool = False
     """Whether a renewal key has replaced another since the last exchange, as a copy's does."""
+    shares_nothing: bool = False
 
     def get_location_digest(self) -> bytes:
         return self.location_digest or compute_location_digest(self.device_id, self.site)
@@ -85,6 +86,16 @@ class AgentReport(Record, frozen=True, gc=False):
     agent_version: int = 0
     faults: int = 0
     interval_seconds: int = 0
+
+
+class PrivacyState(Record, frozen=True, gc=False):
+    """What the privacy settings have left of a device's part in the training of all models."""
+
+    shares_nothing: bool = False
+    """At its last check-in, by its own account or by its site's setting."""
+    is_spent: bool = False
+    update_day: int | None = None
+    """Of its last acknowledged randomized update."""
 
 
 class StoredPart(Record, frozen=True, gc=False):
@@ -227,6 +238,8 @@ class DeviceRecord(Record, frozen=True, gc=False):
     model_id: int = DEFAULT_MODEL_ID
     other_progress: dict[int, ModelProgress] = msgspec.field(default_factory=dict)
     """By model ID."""
+    privacy: PrivacyState | None = None
+    """None if no setting applies. With local privacy, the first check-in sets it."""
 
     def replace_enrollment(self, **changes: Any) -> Self:
         return replace(self, enrollment=replace(self.enrollment, **changes))

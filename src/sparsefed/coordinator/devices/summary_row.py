@@ -40,6 +40,8 @@ HAS_ZERO_UPDATE = 1 << 8
 HAS_OVERRUN = 1 << 9
 HAS_SURGE_REPORT = 1 << 10
 IS_DOWNLOAD_ONLY = 1 << 11
+SHARES_NOTHING = 1 << 12
+IS_SPENT = 1 << 13
 
 # The codec omits zeros.
 _ZERO_UPDATE_DIGEST = compute_digest(b"")
@@ -138,7 +140,10 @@ def encode_summary(record: "DeviceRecord") -> bytes:
         | (get_overrun_bytes(ledger) > 0 and HAS_OVERRUN)
         | (surges is not None and HAS_SURGE_REPORT)
         | (progress.is_download_only and IS_DOWNLOAD_ONLY)
+        | (enrollment.shares_nothing and SHARES_NOTHING)
     )
+    if privacy := record.privacy:
+        flags |= (privacy.shares_nothing and SHARES_NOTHING) | (privacy.is_spent and IS_SPENT)
     contact_fields: tuple[float, ...] = (0, 0, 0, 0, 0)
     contact_version = sent_version = reason = transfer_bytes = 0
     if contact is not None:

@@ -14,7 +14,7 @@ from sparsefed.coordinator.downloads.catch_up import (
     plan_download,
     resume_download,
 )
-from sparsefed.coordinator.gateway import allowance, ledger, selection
+from sparsefed.coordinator.gateway import allowance, ledger, privacy, selection
 from sparsefed.coordinator.gateway.credentials import KEY_SERIAL_BYTES
 from sparsefed.coordinator.gateway.decision import Decision, RequestContext
 from sparsefed.coordinator.gateway.verdicts import decide_query
@@ -45,6 +45,7 @@ async def decide_check_in(
     read_difference: DifferenceReader,
 ) -> Decision:
     """Decide on an authenticated check-in that names at least one shell."""
+    record, check_in = privacy.receive_check_in(context, record, check_in)
     if is_other_interval(check_in.interval_seconds, context.view.control.interval_seconds):
         faults = check_in.faults | DeviceFault.OTHER_INTERVAL.value
         check_in = dataclasses.replace(check_in, can_train=False, faults=faults)
@@ -112,6 +113,8 @@ def _add_announcements(
     site = context.view.sites.get(record.enrollment.site)
     if widening := (site.widening if site else None) or control.settings.widening:
         fields["widening"] = WIDENINGS.index(widening)
+    if site and site.sharing == "none":
+        fields["site_shares_nothing"] = True
     return dataclasses.replace(reply, **fields) if fields else reply
 
 
@@ -181,6 +184,7 @@ def refuse_identity(
     )
     if isinstance(message, UpdateHeader):
         return Decision(reply)
+    record, message = privacy.receive_check_in(context, record, message)
     reply = _add_announcements(context, record, message, reply)
     contact = replace(_create_contact(context, record, message, reply), version=0)
     if identity.epoch_id and not record.enrollment.revoked:  # A restore can change the model too.

@@ -359,6 +359,7 @@ def _refuse_unknown_device(view: ClusterView, rejection: Rejection) -> NoReturn:
 def _create_credential(read: _Read, record: DeviceRecord) -> IssuedCredential:
     enrollment = record.enrollment
     cluster_secret = read.secrets.list_secrets()[enrollment.secret_generation]
+    site = read.view.sites.get(enrollment.site)
     return IssuedCredential(
         enrollment.device_id,
         read.number,
@@ -366,4 +367,6 @@ def _create_credential(read: _Read, record: DeviceRecord) -> IssuedCredential:
         derive_device_secret(cluster_secret, read.number, enrollment.enrollment_id),
         location_digest=enrollment.get_location_digest(),
         unit_id=enrollment.unit_id,
+        shares_nothing=enrollment.shares_nothing,
+        site_shares_nothing=site is not None and site.sharing == "none",
     )

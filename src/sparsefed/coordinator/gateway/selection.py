@@ -6,6 +6,7 @@ schedule. A turn expires after a few rounds, so returning devices cannot inflate
 
 from sparsefed.budget.planner import MAXIMUM_COHORT_SIZE
 from sparsefed.coordinator.devices.records import DeviceRecord
+from sparsefed.coordinator.gateway import privacy
 from sparsefed.coordinator.gateway.decision import RequestContext
 from sparsefed.coordinator.gateway.quarantine import (
     allow_probe,
@@ -81,6 +82,8 @@ def find_exclusion(context: RequestContext, record: DeviceRecord, check_in: Chec
         return Reason.NOT_SELECTED
     if view.control.settings.paused:
         return Reason.PAUSED
+    if reason := privacy.find_exclusion(context, record, check_in):
+        return reason
     if reason := find_site_exclusion(context, record):
         return reason
     if not check_in.can_train:
@@ -121,7 +124,12 @@ def _get_last_assignment_time(context: RequestContext, is_retry: bool) -> float:
 def find_backoff_time(context: RequestContext, record: DeviceRecord, exclusion: Reason) -> float:
     """Return the earliest next contact. A device that is excluded twice leaves the fast pace."""
     period_seconds = context.view.control.plan.tiers[record.enrollment.tier].later_period_seconds
-    if period_seconds is None or exclusion in (Reason.NONE, Reason.NOT_SELECTED):
+    # A device that shares nothing needs the versions of that pace as soon as the others.
+    if period_seconds is None or exclusion in (
+        Reason.NONE,
+        Reason.NOT_SELECTED,
+        Reason.NOT_SHARING,
+    ):
         return 0.0
     is_repeated = (
         record.progress.contact is not None and record.progress.contact.reason == exclusion

@@ -6,7 +6,7 @@ from sparsefed.aggregation.screening import UpdateScreen
 from sparsefed.aggregation.validation import compute_update_norm
 from sparsefed.compression.codec import CodecError
 from sparsefed.coordinator.devices.records import DeviceRecord, Receipt
-from sparsefed.coordinator.gateway import ledger
+from sparsefed.coordinator.gateway import ledger, privacy
 from sparsefed.coordinator.gateway.decision import Decision, RequestContext
 from sparsefed.coordinator.gateway.quarantine import screen_update
 from sparsefed.coordinator.gateway.sites import find_pause
@@ -32,7 +32,12 @@ def decide_upload(
     norm_bound = context.view.control.plan.shells[header.shell_count - 1].norm_bound
     if norm > norm_bound:
         return _record_verdict(context, record, header, Verdict.REFUSED, Reason.NORM_EXCEEDED)
-    record = screen_update(context, screen, record, payload, norm / max(norm_bound, 1))
+    if context.view.control.plan.privacy is None:
+        record = screen_update(context, screen, record, payload, norm / max(norm_bound, 1))
+    elif privacy.is_sample(context, payload):
+        record = privacy.count_update(context, record)
+    else:
+        return _record_verdict(context, record, header, Verdict.REFUSED, Reason.INVALID_PAYLOAD)
     record = ledger.charge_upload(record, header.size)
     record = record.replace_progress(acknowledged_version=header.base_version)
     decision = _record_verdict(context, record, header, Verdict.ACKNOWLEDGED, Reason.NONE)
@@ -83,7 +88,7 @@ def _find_refusal(context: RequestContext, record: DeviceRecord, header: UpdateH
     if record.progress.selected_version != head.version:
         return Reason.NOT_SELECTED
     # A paused cluster keeps its version open, so an assignment would otherwise never expire.
-    if reason := find_pause(context, record):
+    if reason := find_pause(context, record) or privacy.find_refusal(context, record):
         return reason
     if not 1 <= header.shell_count <= context.get_shell_count(record):
         return Reason.INVALID_PAYLOAD

@@ -188,6 +188,10 @@ class ParticipationMonitor:
         expected_activities = [Activity.BACKING_OFF]
         if not requires_update and await self._has_recent_full_round(view):
             expected_activities += _SILENT_ACTIVITIES
+        if view.control.plan.privacy:
+            # A device has one update whenever it comes, so only those count that never will.
+            counts = dict.fromkeys(counts, 0)
+            expected_activities = list(set(Activity) - {Activity.REVOKED, Activity.NOT_SHARING})
         for tier in counts:
             activities = scan.summary.tiers[tier].activities
             counts[tier] += sum(activities.get(item, 0) for item in expected_activities)
@@ -243,6 +247,8 @@ def _is_suspended(control: Control) -> bool:
 def _compute_peak(
     peak: ParticipationPeak, scan: FleetScan, now: float, requires_update: bool = False
 ) -> ParticipationPeak:
+    if scan.view.control.plan.privacy:  # No device has a second update with which to dominate.
+        return peak
     # A device may lose its state at every boot, so STATE_LOST has no known end.
     activities, clock = {Activity.METER_STOPPED, Activity.EARLIER_METER_STOP}, scan.view.clock
     if clock.outage and now < clock.outage[1] + _get_longest_period(scan.view):

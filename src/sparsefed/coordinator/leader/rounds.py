@@ -33,7 +33,8 @@ def decide_round(
             return head_transitions.set_deadline(head, deadline)
         if has_quorum:
             return head_transitions.seal_round(head, deadline, quorum)
-        if is_active:
+        # With local privacy, a version normally collects its updates over many rounds.
+        if is_active and view.control.plan.privacy is None:
             return head_transitions.abort_round(head, deadline)
         return head_transitions.set_deadline(head, deadline)
     if can_seal_early and has_quorum and _is_cohort_complete(view, segments, slot):

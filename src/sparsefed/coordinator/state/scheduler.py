@@ -110,7 +110,7 @@ class Schedule:
     def _group_lap_count(self) -> int:
         device_count = sum(tier.device_count for tier in self.plan.tiers.values())
         is_large = device_count >= _MINIMUM_LASTING_GROUP_SIZE * self.plan.contacts_per_turn
-        return _GROUP_LAP_COUNT if is_large else 1
+        return _GROUP_LAP_COUNT if is_large and self.plan.privacy is None else 1
 
     def _get_group_index(self, tier: int, position: int) -> int:
         lap, rank = divmod(position, self._get_ring_size(tier))

@@ -168,6 +168,8 @@ def create_successor(credential: Credential, issued: IssuedCredential) -> Creden
         secret=issued.secret,
         authority_certificate=issued.authority_certificate or credential.authority_certificate,
         location_digest=issued.location_digest,
+        sharing="none" if issued.shares_nothing else credential.sharing,
+        site_sharing="none" if issued.site_shares_nothing else "updates",
     )
 
 

@@ -59,10 +59,11 @@ class FirstBoot:
         nonce = file.begin_request(uses_factory_key=True)
         schedule = ContactSchedule(MemoryStorage(), host, self._observer, random.Random())
         save_intervals = generate_save_intervals()
+        waits_if_busy = self.bootstrap.sharing != "none" and self.bootstrap.privacy_epsilon is None
         while True:
             yield schedule.next_contact
             busy_deadline = schedule.get_busy_deadline()
-            while host.is_busy() and host.get_uptime() < busy_deadline:
+            while waits_if_busy and host.is_busy() and host.get_uptime() < busy_deadline:
                 yield host.get_uptime() + BUSY_POLL_SECONDS
             while wait_seconds := self._transport.compute_wait_seconds(
                 meter, CREDENTIAL_WIRE_BYTES, host.get_uptime()

@@ -15,6 +15,8 @@ from sparsefed.device.enrollment.exchange import load_renewal_record
 from sparsefed.device.enrollment.storage import EnrollmentStorage
 from sparsefed.device.meter import METER_FILE_NAME
 from sparsefed.device.observer import Observer
+from sparsefed.device.privacy.allowance import ALLOWANCE_FILE_NAME
+from sparsefed.device.privacy.guard import SITE_SHARING_FILE_NAME
 from sparsefed.device.state.anchors import ANCHOR_FILE_NAMES
 from sparsefed.device.state.budget import BUDGET_FILE_NAME
 from sparsefed.device.state.epochs import EpochStore
@@ -29,8 +31,10 @@ _OWNER_FILE_NAME = "owner"
 _KEY_BINDING_FILE_NAME = "unit"
 _SUCCESSOR_FILE_NAME = "successor"
 _TELEMETRY_FILE_NAMES = {"current-row", "history", "surges"}
-# Bytes count across enrollments. The last four are here only if the enrollment is read-only.
+# Bytes and samples count across enrollments. The last five are here only if the enrollment is
+# read-only.
 _KEPT_FILE_NAMES = {
+    ALLOWANCE_FILE_NAME,
     METER_FILE_NAME,
     *ANCHOR_FILE_NAMES,
     ORIGIN_FILE_NAME,
@@ -40,6 +44,7 @@ _KEPT_FILE_NAMES = {
     "renewal-key",
     "addresses",
     BUDGET_FILE_NAME,
+    SITE_SHARING_FILE_NAME,
 }
 
 

@@ -5,6 +5,7 @@ from pathlib import Path
 
 from sparsefed.device.meter import METER_FILE_NAME, load_meter_state, write_first_meter
 from sparsefed.device.observer import Observer
+from sparsefed.device.privacy.allowance import ALLOWANCE_FILE_NAME, write_first_allowance
 from sparsefed.device.state.anchors import Anchor, is_anchor_current, touch_anchor
 from sparsefed.device.state.state_files import load_record, write_state
 from sparsefed.device.state.storage import DirectoryStorage
@@ -29,12 +30,16 @@ def prepare_first_meter(
             storage.delete(ORIGIN_FILE_NAME)
             (directory / _STARTED_FILE_NAME).unlink()
     if not meter and not _has_started(directory):
+        write_first_allowance(storage, bootstrap)
         write_first_meter(storage, bootstrap)
     discard_copied_meter(storage, observer)
 
 
 def discard_copied_meter(storage: DirectoryStorage, observer: Observer) -> None:
-    """Delete the meter unless this is the first start, or the meter is the last one saved."""
+    """Delete the meter unless this is the first start, or the meter is the last one saved.
+
+    The privacy allowance goes with it, because only the meter can show that the state is no copy.
+    """
     enrollment_directory = storage.directory.parent
     origin = load_record(storage, ORIGIN_FILE_NAME, Anchor, observer)
     if not _has_started(enrollment_directory):
@@ -43,7 +48,12 @@ def discard_copied_meter(storage: DirectoryStorage, observer: Observer) -> None:
             write_state(storage, ORIGIN_FILE_NAME, origin)
         write_atomically(enrollment_directory / _STARTED_FILE_NAME, [])
     meter = load_meter_state(storage, observer)
-    if meter and not is_anchor_current(storage, meter.anchor or origin):
+    if meter and is_anchor_current(storage, meter.anchor or origin):
+        return
+    if (storage.directory / ALLOWANCE_FILE_NAME).exists():
+        observer.record_state_loss(ALLOWANCE_FILE_NAME, "it may be a copy, and counts as spent")
+        storage.delete(ALLOWANCE_FILE_NAME)
+    if meter:
         observer.record_state_loss(METER_FILE_NAME, "the state was replaced by a copy")
         storage.delete(METER_FILE_NAME)
 

@@ -163,6 +163,15 @@ class UpdateStore:
             self._observer.record_late_acknowledgement(update.sequence)
             self._provisional.save_update(replace(update, correction_sequence=self.sequence + 1))
 
+    def has_refused_mass(self) -> bool:
+        """Return whether the last update has returned to the residual, and is still in it."""
+        return self._is_last_refused() and bool(self.read_residual().any())
+
+    def discard_residual(self, cause: str) -> None:
+        """Report a nonzero residual as lost, and delete it. No update may be pending."""
+        if self.read_residual().any():
+            self._file = self._discard_file(cause)
+
     def verify_update(self) -> None:
         """Read the whole update file again, and discard it if it is corrupt."""
         self._is_loaded = False

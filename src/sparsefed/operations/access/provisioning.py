@@ -23,6 +23,7 @@ from sparsefed.protocol.credentials import (
     MANIFEST_FILE_NAME,
     encode_bootstrap,
 )
+from sparsefed.protocol.privacy import Sharing
 
 _IMAGE_FILE_NAMES = {BOOTSTRAP_FILE_NAME, MANIFEST_FILE_NAME, INITIAL_WEIGHTS_FILE_NAME}
 
@@ -42,6 +43,7 @@ def provision_devices(
     replace_units: bool = False,
     revocations: Collection[Revocation] = (),
     rename_sites: bool = False,
+    sharing: Sharing | None = None,
 ) -> ProvisioningResult:
     """Let each row's factory key enroll it. `revocations` include those that a restore has lost."""
     index = RevocationIndex(revocations)
@@ -56,6 +58,7 @@ def provision_devices(
             factory_key_digests=digests,
             replace_units=replace_units,
             rename_sites=rename_sites,
+            sharing=sharing,
         ).add_revocations(index)
 
     starts = range(0, len(rows), LARGE_BATCH_SIZE)
@@ -79,7 +82,9 @@ def provision_devices(
     return ProvisioningResult(sorted(skipped_ids), reused_key_ids, moved_ids)
 
 
-def write_image_directory(client: OperatorClient, directory: Path) -> None:
+def write_image_directory(
+    client: OperatorClient, directory: Path, sharing: Sharing = "updates"
+) -> None:
     """Write the files that are the same on every device."""
     cluster, (manifest, initial_weights) = client.read_in_one_epoch(
         lambda: (client.send_enrollment(EnrollmentRequest([])), client.get_model())
@@ -94,5 +99,12 @@ def write_image_directory(client: OperatorClient, directory: Path) -> None:
     (directory / INITIAL_WEIGHTS_FILE_NAME).unlink(missing_ok=True)
     if initial_weights is not None:
         np.save(directory / INITIAL_WEIGHTS_FILE_NAME, initial_weights)
-    text = encode_bootstrap(cluster.addresses, cluster.authority_certificate, cluster.daily_bytes)
+    text = encode_bootstrap(
+        cluster.addresses,
+        cluster.authority_certificate,
+        cluster.daily_bytes,
+        sharing,
+        cluster.privacy_epsilon,
+        cluster.is_privacy_yearly,
+    )
     (directory / BOOTSTRAP_FILE_NAME).write_text(text, "utf-8")

@@ -140,6 +140,24 @@ ACTIVITIES = {
         "on data directories from before a restore, use 'sparsefed backup' and 'sparsefed "
         "restore'.",
     ),
+    Activity.NOT_SHARING: ActivityRow(
+        "with sharing none",
+        "It gets every version, and sends no update and no report, as its enrollment or its site "
+        "demands.",
+        "To train, enroll some devices with '--sharing updates', at sites that allow it.",
+        Severity.NOTICE,
+    ),
+    Activity.PRIVACY_MISMATCH: ActivityRow(
+        "without the cluster's privacy epsilon",
+        "It gets no assignment, because its enrollment has another epsilon than the cluster, or "
+        "its agent is older than 0.4.0.",
+        "Upgrade the agent, and install the files of a new enrollment.",
+    ),
+    Activity.ALLOWANCE_SPENT: ActivityRow(
+        "with the privacy allowance spent",
+        "It has sent its randomized update, or has lost the count. It still gets new versions.",
+        stall_severity=Severity.NOTICE,
+    ),
     Activity.LATE_CHECK_IN: ActivityRow(
         "late for a check-in",
         "Its check-in is late. Perhaps it is busy, off or cut off.",

@@ -89,7 +89,7 @@ class Facts:
         """When a new model's first report is due, or "" if one has come or none is expected."""
         time = self.fleet.first_report_time if self.fleet else None
         has_report = self.total.errors.report_count > 0 or self.total.gain is not None
-        if time is None or has_report or not self.is_model_new:
+        if time is None or has_report or self.status.plan.privacy or not self.is_model_new:
             return ""
         return f"from {format_time(max(time, self.status.time))} on"
 
@@ -224,6 +224,9 @@ class Facts:
         is_slow = ready_share * plan.cohort_size < min(plan.quorum, plan.cohort_size / 2)
         if not self.is_version_late or not (ready_count < plan.quorum or is_slow):
             return None
+        if (unshared_count := counts.pop(Activity.NOT_SHARING)) and not counts.total():
+            is_cause = ready_count < plan.quorum <= ready_count + unshared_count
+            return Activity.NOT_SHARING if is_cause else None
         # During a rollout most devices are not installed yet, but the others can reach the quorum.
         if ready_count < plan.quorum <= ready_count + counts.total() - counts[Activity.NEVER_SEEN]:
             del counts[Activity.NEVER_SEEN]

@@ -6,6 +6,7 @@
 from collections.abc import Callable, Iterator, Mapping
 from typing import NamedTuple
 
+from sparsefed.budget.privacy import RECOMMENDED_DEVICE_COUNT
 from sparsefed.coordinator.devices.totals.activity import Activity
 from sparsefed.coordinator.devices.totals.index import OVERRUN, ZERO_UPDATE
 from sparsefed.operations.health.activities import ACTIVITIES, ZERO_UPDATE_ADVICE, Severity
@@ -349,12 +350,20 @@ CONDITIONS = (
     *_create_device_conditions(Activity.STALE_TELEMETRY, 0.3),
     *_create_device_conditions(Activity.CANNOT_TRAIN, 0.3),
     *_create_device_conditions(Activity.OTHER_MODEL, 0.3),
+    *_create_device_conditions(Activity.PRIVACY_MISMATCH, 0.3),
     *_create_device_conditions(Activity.CATCHING_UP, 1),
     *_create_device_conditions(Activity.METER_STOPPED, 1),
     *_create_device_conditions(Activity.EARLIER_METER_STOP, 1),
     *_create_device_conditions(Activity.BUDGET_SPENT, 1),
     *_create_device_conditions(Activity.EARLIER_BUDGET_SPENT, 1),
     *_create_device_conditions(Activity.OVER_BUDGET, 1),
+    Condition(
+        "private_fleet_small",
+        NOTICE,
+        lambda facts: facts.status.plan.privacy and facts.device_count < RECOMMENDED_DEVICE_COUNT,
+        "With local privacy, a fleet of {facts.device_count:device} learns little.",
+        f"Noise takes most of what training adds below {RECOMMENDED_DEVICE_COUNT:,} devices.",
+    ),
     # Nothing is to be done about a new model, so it comes last.
     Condition(
         "model_warming_up",

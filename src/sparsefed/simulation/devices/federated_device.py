@@ -1,6 +1,7 @@
 """The real agent and runner, on simulated time."""
 
 import contextlib
+import dataclasses
 
 import numpy as np
 from numpy.typing import NDArray
@@ -8,6 +9,7 @@ from numpy.typing import NDArray
 from sparsefed.device.enrollment.exchange import RenewalFile
 from sparsefed.device.enrollment.renewal import CredentialRenewal
 from sparsefed.device.meter import write_first_meter
+from sparsefed.device.privacy.allowance import write_first_allowance
 from sparsefed.device.runner import Runner
 from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.device.transport import Transport
@@ -36,8 +38,10 @@ class FederatedDevice(SimulatedDevice):
         self, context: ShardContext, profile: DeviceProfile, credential: Credential
     ) -> None:
         super().__init__(context, profile, credential)
-        self._credential = credential
         scenario = context.setup.scenario
+        if scenario.privacy.is_unshared(profile.index):
+            credential = dataclasses.replace(credential, sharing="none")
+        self._credential = credential
         self._availability = Availability(
             scenario.fleet.availability,
             profile.events,
@@ -60,6 +64,7 @@ class FederatedDevice(SimulatedDevice):
         self._renewal_file = RenewalFile(MemoryStorage(), credential.secret, self._recorder)
         self._surge_reporter = self._create_surge_reporter(lambda: self._link.time)
         write_first_meter(self._storage, credential)
+        write_first_allowance(self._storage, credential)
         self._boot()
 
     def run_steps(self, end_time: float, window_start: float) -> bool:
@@ -145,5 +150,14 @@ class FederatedDevice(SimulatedDevice):
         trainer = TimedTrainer(forecaster, link, self.profile.training_seconds, self._defect)
         seed = int(self._generator.integers(2**63))
         renewal = CredentialRenewal(self._agent, transport, self._renewal_file)
-        self._steps = Runner(self._agent, transport, trainer, self._host, seed, renewal).run()
+        runner = Runner(
+            self._agent,
+            transport,
+            trainer,
+            self._host,
+            seed,
+            renewal,
+            random_source=self._generator.bytes,  # A run must be reproducible.
+        )
+        self._steps = runner.run()
         self.due_time = link.time

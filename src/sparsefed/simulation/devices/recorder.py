@@ -61,6 +61,9 @@ class DeviceRecorder(Observer):
     def record_change(self, sequence: int, change: NDArray[np.int32]) -> None:
         self._unsaved_change = sequence, change.copy()
 
+    def record_sample(self, epsilon: float) -> None:
+        self._history.record_sample(self._number, self._link.time, epsilon)
+
     def record_activation(
         self, version: int, shell_count: int, lattice: NDArray[np.signedinteger]
     ) -> None:

@@ -229,4 +229,6 @@ def _describe_run(assignment: ShardAssignment) -> RunDescription:
         assignment.shard_count,
         tuple(shell.upload_bytes for shell in assignment.plan.shells),
         tuple(shell.upload_bytes for shell in fast_plan.shells),
+        setup.settings.privacy_epsilon,
+        setup.settings.is_privacy_yearly,
     )

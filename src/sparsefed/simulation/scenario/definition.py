@@ -19,6 +19,7 @@ from sparsefed.forecasting.surge.flag import (
     MAXIMUM_FALSE_ALARMS_PER_DAY,
 )
 from sparsefed.model.manifest import Manifest
+from sparsefed.protocol.privacy import MAXIMUM_EPSILON, MINIMUM_EPSILON
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.simulation.scenario.fault_kinds import FaultKind, find_target_problem
 from sparsefed.telemetry.read_options import ReadOptions
@@ -230,6 +231,20 @@ class ClusterSection(_Section, frozen=True):
                 raise InputError(f"faults[{index}].{problem}")
 
 
+class PrivacySection(_Section, frozen=True):
+    epsilon: Annotated[float, Meta(ge=MINIMUM_EPSILON, le=MAXIMUM_EPSILON)] | None = None
+    yearly: bool = False
+    unshared_share: _Share = 0.0
+    """Of the devices, which have sharing `none`."""
+
+    def __post_init__(self) -> None:
+        if self.yearly and self.epsilon is None:
+            raise InputError("yearly needs epsilon")
+
+    def is_unshared(self, device_index: int) -> bool:
+        return device_index * math.sqrt(3) % 1 < self.unshared_share
+
+
 class Scenario(_Section, frozen=True):
     """A simulation's input. Times are simulated and count from the run's start."""
 
@@ -242,6 +257,7 @@ class Scenario(_Section, frozen=True):
     telemetry: TelemetrySection = field(default_factory=TelemetrySection)
     evaluation: EvaluationSection = field(default_factory=EvaluationSection)
     cluster: ClusterSection = field(default_factory=ClusterSection)
+    privacy: PrivacySection = field(default_factory=PrivacySection)
 
 
 def load_scenario(path: Path | None, overrides: Sequence[str] = ()) -> Scenario:

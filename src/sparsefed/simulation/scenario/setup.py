@@ -73,6 +73,8 @@ def create_setup(scenario: Scenario) -> RunSetup:
         round_seconds=scenario.rounds.round_seconds,
         paused=not get_mode(preset).is_federated,
         recipe=scenario.training.get_recipe(),
+        privacy_epsilon=scenario.privacy.epsilon,
+        is_privacy_yearly=scenario.privacy.yearly,
     )
     manifest = _create_run_manifest(scenario, telemetry, settings.get_recipe())
     return RunSetup(scenario, telemetry, manifest, settings)

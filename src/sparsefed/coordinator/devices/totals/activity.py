@@ -46,6 +46,8 @@ class Activity(StrEnum):
     STALE_TELEMETRY = auto()
     CANNOT_TRAIN = auto()
     OTHER_MODEL = auto()
+    NOT_SHARING = auto()
+    PRIVACY_MISMATCH = auto()
     LATE_CHECK_IN = auto()
     OVER_BUDGET = auto()
     BUDGET_SPENT = auto()
@@ -57,6 +59,7 @@ class Activity(StrEnum):
     LATE_UPDATE = auto()
     TRAINING = auto()
     STAGED = auto()
+    ALLOWANCE_SPENT = auto()
     IDLE = auto()
 
 

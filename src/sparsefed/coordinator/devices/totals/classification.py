@@ -111,6 +111,8 @@ def create_site_rule(view: ClusterView, site: SiteSettings) -> SiteRule:
     obstacle = NO_ACTIVITY
     if view.control.settings.paused:
         obstacle = ACTIVITY.PAUSED
+    elif site.sharing == "none":
+        obstacle = ACTIVITY.NOT_SHARING
     elif site.paused:
         obstacle = ACTIVITY.SITE_PAUSED
     elif not site.is_within_hours(view.convert_to_utc(view.time)):
@@ -270,12 +272,17 @@ def _is_backing_off(row: SummaryRow, criteria: Criteria) -> bool:
 def _find_obstacle(row: SummaryRow, criteria: Criteria, site: SiteRule) -> int:
     if row.flags & summary_row.QUARANTINED:
         return ACTIVITY.QUARANTINED
+    if site.obstacle == ACTIVITY.NOT_SHARING or row.flags & summary_row.SHARES_NOTHING:
+        is_mismatch = row.reason == Reason.IDENTITY_MISMATCH
+        return ACTIVITY.OTHER_MODEL if is_mismatch else ACTIVITY.NOT_SHARING
     if site.obstacle != NO_ACTIVITY:
         return site.obstacle
     if row.faults & BUSY_BIT:
         return ACTIVITY.BUSY
     if row.reason == Reason.IDENTITY_MISMATCH:
         return ACTIVITY.OTHER_MODEL
+    if row.reason == Reason.PRIVACY_MISMATCH:
+        return ACTIVITY.PRIVACY_MISMATCH
     if row.reason == Reason.CANNOT_TRAIN:
         if is_other_interval(row.interval_seconds, criteria.interval_seconds):
             return ACTIVITY.OTHER_INTERVAL
@@ -299,6 +306,8 @@ def _find_obstacle(row: SummaryRow, criteria: Criteria, site: SiteRule) -> int:
 def _get_progress(row: SummaryRow, criteria: Criteria) -> int:
     if row.flags & summary_row.HAS_TRAINED and row.acknowledged_version == criteria.version:
         return ACTIVITY.STAGED
+    if row.flags & summary_row.IS_SPENT:
+        return ACTIVITY.ALLOWANCE_SPENT
     is_selected = row.flags & summary_row.IS_SELECTED
     has_missed = row.flags & summary_row.HAS_MISSED_UPDATE or row.time < criteria.round_start
     if is_selected and has_missed:

@@ -55,7 +55,7 @@ WITH_FAULTS, OVERRUN, USE_ABOVE_BUDGET, ZERO_UPDATE, OVER_BUDGET, UNREACHABLE_QU
 STATE_SHIFT, ACTIVITY_SHIFT, MARK_SHIFT = 1, 4, 10
 
 # The offsets of the fleet's counters.
-RETIRED_SECRETS, CURRENT_MODELS, LAGS = range(3)
+RETIRED_SECRETS, CURRENT_MODELS, UNSHARED, SPENT, LAGS = range(5)
 BUDGETS = LAGS + len(LAG_BOUNDS) + 1
 CONTRIBUTORS = BUDGETS + len(BUDGET_BOUNDS) + 1
 FAULTS = CONTRIBUTORS + len(ACTIVITIES)
@@ -199,6 +199,10 @@ def _add_rows(
         )
         is_valid = not row.flags & summary_row.REVOKED
         fleet[RETIRED_SECRETS] += is_valid and row.secret_generation < rules.secret_generation
+        is_unshared = row.flags & summary_row.SHARES_NOTHING != 0
+        is_unshared |= site.obstacle == ACTIVITY.NOT_SHARING
+        fleet[UNSHARED] += is_valid and is_unshared
+        fleet[SPENT] += is_valid and row.flags & summary_row.IS_SPENT != 0
         has_contact = is_valid and row.flags & summary_row.HAS_CONTACT != 0
         used_bytes = classification.get_used_bytes(row, criteria)
         lag, error_age = _get_version_lag(row, criteria, rules, tier_index), 0
@@ -250,7 +254,7 @@ def _add_rows(
         if row.contact_version <= rules.untrained_version and _READY_BITS >> activity & 1:
             time = _get_first_report_time(row, rules, tier_index)
             extremes[FIRST_REPORT_TIME] = min(extremes[FIRST_REPORT_TIME], time)
-        if row.flags & summary_row.QUARANTINED:
+        if row.flags & summary_row.QUARANTINED or is_unshared:
             continue
         if row.flags & summary_row.HAS_TRAINED and row.acknowledged_version >= rules.first_version:
             fleet[CONTRIBUTORS + activity] += 1

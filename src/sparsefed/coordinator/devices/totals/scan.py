@@ -267,6 +267,8 @@ class FleetScan:
             },
             maximum_budget_share=float(extremes[kernel.MAXIMUM_SHARE]),
             current_model_count=int(fleet[kernel.CURRENT_MODELS]),
+            unshared_count=int(fleet[kernel.UNSHARED]),
+            spent_count=int(fleet[kernel.SPENT]),
             retired_secret_count=int(fleet[kernel.RETIRED_SECRETS]),
             quorum_time=self.view.convert_to_utc(self._find_quorum_time(total)),
             untrained_version=self.untrained_version,

@@ -142,3 +142,7 @@ class FleetSummary(msgspec.Struct, frozen=True, kw_only=True):
     """Sites with a device that is not revoked. See `LISTED_SITE_COUNT`."""
     outage_count: int = 0
     """Sites with an outage."""
+    unshared_count: int = 0
+    """Devices with sharing `none`, by their enrollment or their site."""
+    spent_count: int = 0
+    """Devices whose allowance of randomized updates is spent."""

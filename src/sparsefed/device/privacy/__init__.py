@@ -1,0 +1,1 @@
+"""What a device withholds from the coordinator. See docs/privacy.md."""
