@@ -205,7 +205,7 @@ def describe_device(directory: Path) -> dict[str, Any]:
         return {
             "version": agent.model.version,
             "sequence": agent.updates.pending.sequence,
-            "lattice": hashlib.sha256(agent.model.get_lattice()).hexdigest(),
+            "lattice": hashlib.sha256(agent.head.get_lattice()).hexdigest(),
             "payload": hashlib.sha256(agent.updates.read_payload()).hexdigest(),
             "residual": hashlib.sha256(agent.updates.read_residual()).hexdigest(),
         }

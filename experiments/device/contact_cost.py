@@ -51,7 +51,7 @@ def measure_device(index, manifest, tier, seconds):
     for _ in range(UPDATE_COUNT):
         forecaster = Forecaster(manifest, lambda: telemetry)  # A cache must not span updates.
         trainer = SimpleNamespace(train=partial(measure_call, "trainer", forecaster.train))
-        measure_call("report", Reporter(agent.model, forecaster, Host())._measure_errors)
+        measure_call("report", Reporter(agent, forecaster, Host())._measure_errors)
         measure_call("around the trainer", agent.train, trainer, reply, lambda: True)
         agent.updates.record_verdict(Verdict.ACKNOWLEDGED, agent.updates.sequence)
 

@@ -232,7 +232,7 @@ def test_smallest_tier_fits_to_its_newest_rows_only(tmp_path):
 
 def test_first_version_is_fitted_by_the_poll_before_its_training(tmp_path):
     firmware = Firmware(tmp_path)
-    model = firmware.agent.model
+    model = firmware.agent.head
     model.receive_part(Part(0, 0, 1, 0, 0, 0, compute_shell_checksum(model.get_lattice())), b"")
     firmware.host.poll()  # No time has passed since the last one.
     line = firmware.list_lines()[-1]
@@ -253,7 +253,7 @@ def large_slice_firmware(tmp_path, monkeypatch):
     """Its calibration is due, because a forecast does not wait for that of a large slice."""
     monkeypatch.setattr("sparsefed.access_point.guarded_predictor.IMMEDIATE_WEIGHT_COUNT", 0)
     firmware = Firmware(tmp_path)
-    model = firmware.agent.model
+    model = firmware.agent.head
     model.receive_part(Part(0, 0, 1, 0, 0, 0, compute_shell_checksum(model.get_lattice())), b"")
     firmware.host.write_forecasts()
     return firmware
@@ -262,7 +262,7 @@ def large_slice_firmware(tmp_path, monkeypatch):
 def test_nothing_is_refitted_while_training_is_paused(large_slice_firmware):
     firmware = large_slice_firmware
     firmware.host.is_busy = lambda: True
-    firmware.agent.model.training_slice = np.zeros(MANIFEST.shell_bounds[1], np.float32), 1
+    firmware.agent.head.training_slice = np.zeros(MANIFEST.shell_bounds[1], np.float32), 1
     firmware.host.sleep(0.2)
     assert firmware.host.stream.update_calibration(is_busy=True)
 

@@ -57,7 +57,7 @@ def read_pending_payload(directory, expected):
         assert expected == {
             "version": agent.model.version,
             "sequence": agent.updates.pending.sequence,
-            "lattice": compute_sha256(agent.model.get_lattice()),
+            "lattice": compute_sha256(agent.head.get_lattice()),
             "payload": compute_sha256(agent.updates.read_payload()),
             "residual": compute_sha256(agent.updates.read_residual()),
         }

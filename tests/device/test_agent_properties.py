@@ -122,7 +122,7 @@ class AgentMachine(RuleBasedStateMachine):
     @invariant()
     def active_versions_are_published_and_increase(self):
         for device in self.devices:
-            lattice = device.agent.model.get_lattice()
+            lattice = device.agent.head.get_lattice()
             published = self.coordinator.read_lattice(device.agent.model.version)
             np.testing.assert_array_equal(lattice, published[: len(lattice)])
             assert device.observer.activations == sorted(device.observer.activations)
@@ -166,10 +166,10 @@ class AgentMachine(RuleBasedStateMachine):
         agent.receive_verdict(reply)
         for part, data in zip(reply.parts, parts, strict=True):
             half = len(data) // 2
-            agent.model.receive_part(part, data[:half])
+            agent.head.receive_part(part, data[:half])
             if delivery == "cut":
                 break
-            agent.model.receive_part(
+            agent.head.receive_part(
                 dataclasses.replace(part, offset=part.offset + half), data[half:]
             )
         agent.report_activation()

@@ -33,14 +33,14 @@ class Fleet:
 
     def _check_activation(self, device):
         """A host sees no lower version, and never two sets of weights with one version."""
-        model = device.agent.model
+        model = device.agent.head
         activation = model.version, model.get_identity().checksums[0]
         previous = self._activations.get(device, activation)
         assert activation == previous or activation[0] > previous[0]
         self._activations[device] = activation
 
     def assert_has_published_weights(self, device):
-        model = device.agent.model
+        model = device.agent.head
         assert model.published_version >= self.coordinator.view.head.version - 1
         expected = self.coordinator.read_lattice(model.published_version)
         np.testing.assert_array_equal(model.get_lattice(), expected)
@@ -257,7 +257,7 @@ def test_update_is_refused_by_another_history_with_the_same_version_number(start
     def train_until_pending(base_version):
         while getattr(device.agent.updates.pending, "base_version", None) != base_version:
             device.run_step()
-        return device.agent.updates.pending, device.agent.model.get_identity().checksums
+        return device.agent.updates.pending, device.agent.head.get_identity().checksums
 
     first_backup = coordinator.copy_metadata()
     _, checksums = train_until_pending(3)

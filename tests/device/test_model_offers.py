@@ -28,6 +28,6 @@ def test_device_with_a_lost_meter_gets_only_a_small_manifest(tmp_path, value_cou
         device.reboot()
         while not device.observer.failures:
             device.run_step()
-        device.agent.model.check_digest()
+        device.agent.head.check_digest()
     assert list(map(type, device.observer.failures)) == [error_type]
     assert device.daily_wire_bytes.total() < 3_000

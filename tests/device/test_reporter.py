@@ -21,7 +21,7 @@ def list_reports(device):
 
 def test_reports_follow_a_new_model_and_then_come_every_six_hours(start_fleet):
     _, [device] = start_fleet()
-    model = device.agent.model
+    model = device.agent.head
     device.trainer.measure_regression_ratio = lambda *_: max(1.2 - 0.1 * model.version, 0.9)
     run_devices([device], START_TIME + 5 * SECONDS_PER_HOUR)
     assert list_reports(device) == [110, 100, 90]
@@ -52,7 +52,7 @@ def test_own_trainer_gets_new_weights_for_each_ratio_and_keeps_its_method_names(
 def test_report_is_repeated_after_a_failed_check_in(start_fleet):
     _, [device] = start_fleet()
     run_devices([device], START_TIME + 3 * SECONDS_PER_HOUR)
-    reporter = Reporter(device.agent.model, device.trainer, device.host)
+    reporter = Reporter(device.agent, device.trainer, device.host)
     check_in, reply = list_check_ins(device)[-1]
     first, second = (reporter.add_reports(check_in) for _ in range(2))
     reporter.receive_reply(second, reply)
@@ -65,7 +65,7 @@ def test_reply_without_a_threshold_withdraws_the_last_one(start_fleet):
     run_devices([device], START_TIME + SECONDS_PER_HOUR)
     (_, reply), thresholds = list_check_ins(device)[0], []
     device.host.record_surge_threshold = thresholds.append
-    reporter = Reporter(device.agent.model, device.trainer, device.host)
+    reporter = Reporter(device.agent, device.trainer, device.host)
     for value in (250_000, 0):
         reporter.receive_threshold(dataclasses.replace(reply, surge_threshold=value))
     assert thresholds == [pytest.approx(0.25), None]

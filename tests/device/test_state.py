@@ -154,7 +154,7 @@ def test_device_widens_only_when_every_inner_shell_has_the_active_version():
     agent = create_agent()
     widths = []
     for shell, version in [(0, 5), (2, 5), (1, 4), (1, 5)]:
-        agent.model.receive_part(*create_part(shell, version)[:2])
+        agent.head.receive_part(*create_part(shell, version)[:2])
         widths.append((agent.model.version, agent.model.shell_count))
     assert widths == [(5, 1), (5, 1), (5, 1), (5, 3)]
 
@@ -162,82 +162,82 @@ def test_device_widens_only_when_every_inner_shell_has_the_active_version():
 def test_older_version_or_wrong_checksum_leaves_the_active_model():
     agent = create_agent()
     part, data, lattice = create_part(0, 5)
-    agent.model.receive_part(part, data)
-    agent.model.receive_part(*create_part(0, 4)[:2])
+    agent.head.receive_part(part, data)
+    agent.head.receive_part(*create_part(0, 4)[:2])
     part, data, _ = create_part(0, 6)
-    agent.model.receive_part(dataclasses.replace(part, checksum=1), data)
-    agent.model.receive_part(part, b"\xff" * len(data))
-    for model in (agent.model, reboot(agent).model):
+    agent.head.receive_part(dataclasses.replace(part, checksum=1), data)
+    agent.head.receive_part(part, b"\xff" * len(data))
+    for model in (agent.head, reboot(agent).head):
         assert model.version == 5
         np.testing.assert_array_equal(model.get_lattice(), lattice)
 
 
 def advance_shell(agent, version):
     """Move one index of shell 0 with a difference from the active version."""
-    lattice = agent.model.get_lattice().copy()
+    lattice = agent.head.get_lattice().copy()
     lattice[version % len(lattice)] += 1
     data = encode_sparse(np.array([version % len(lattice)]), np.array([1]))
     checksum = compute_shell_checksum(lattice)
     part = Part(0, agent.model.version, version, 0, len(data), len(data), checksum)
-    agent.model.receive_part(part, data)
+    agent.head.receive_part(part, data)
 
 
 def test_small_differences_are_logged_instead_of_rewriting_the_shell():
     agent = create_agent(manifest=create_square_manifest(400))
     checksum = compute_shell_checksum(np.zeros(10_000, np.int8))
-    agent.model.receive_part(Part(0, 0, 1, 0, 0, 0, checksum), b"")
+    agent.head.receive_part(Part(0, 0, 1, 0, 0, 0, checksum), b"")
     for version in range(2, 200):
         advance_shell(agent, version)
     assert agent.storage.written_bytes["shell-0"] < 5 * 10_000
     agent.storage.append("shell-0", b"torn")
     agent = reboot(agent)
     advance_shell(agent, 200)
-    model = reboot(agent).model
+    model = reboot(agent).head
     assert (model.version, model.get_lattice().sum()) == (200, 199)
 
 
 def test_flipped_bit_in_memory_is_repaired_from_flash():
     agent = create_agent()
     part, data, lattice = create_part(0, 5)
-    agent.model.receive_part(part, data)
-    agent.model.get_lattice()[3] ^= 16
-    agent.model.receive_part(Part(0, 5, 6, 0, 0, 0, part.checksum), b"")
-    agent.model.receive_part(Part(0, 5, 6, 0, 0, 0, part.checksum), b"")
+    agent.head.receive_part(part, data)
+    agent.head.get_lattice()[3] ^= 16
+    agent.head.receive_part(Part(0, 5, 6, 0, 0, 0, part.checksum), b"")
+    agent.head.receive_part(Part(0, 5, 6, 0, 0, 0, part.checksum), b"")
     assert agent.model.version == 6
-    np.testing.assert_array_equal(agent.model.get_lattice(), lattice)
+    np.testing.assert_array_equal(agent.head.get_lattice(), lattice)
 
 
 def test_deflated_lattice_follows_each_version_and_is_repaired_from_flash():
     manifest, credential = create_square_manifest(1_100), dataclasses.replace(CREDENTIAL, tier=128)
     agent = Agent(credential, manifest, CrashingStorage(), MassObserver(manifest.parameter_count))
-    agent.model.keep_lattice_deflated()
+    agent.head.keep_lattice_deflated()
     expected = np.zeros(manifest.shell_bounds[1], np.int8)
-    np.testing.assert_array_equal(agent.model.get_lattice(), expected)
-    agent.model.receive_part(Part(0, 0, 1, 0, 0, 0, compute_shell_checksum(expected)), b"")
+    np.testing.assert_array_equal(agent.head.get_lattice(), expected)
+    agent.head.receive_part(Part(0, 0, 1, 0, 0, 0, compute_shell_checksum(expected)), b"")
     for version in (2, 3, len(expected) - 1):
         advance_shell(agent, version)
         expected[version] = 1
         for _ in range(2):
-            np.testing.assert_array_equal(agent.model.get_lattice(), expected)
-    reference = weakref.ref(agent.model.get_lattice().base)
+            np.testing.assert_array_equal(agent.head.get_lattice(), expected)
+    reference = weakref.ref(agent.head.get_lattice().base)
     assert reference() is None
-    (shell,), expected_weights = agent.model._shells, compute_weights(manifest, expected)
+    (shell,), expected_weights = agent.head._shells, compute_weights(manifest, expected)
     np.testing.assert_array_equal(agent.model.get_weights(), expected_weights)
     for index in range(len(shell._deflated_lattice)):
         shell._deflated_lattice = bytearray(shell._deflated_lattice)
         shell._deflated_lattice[index] ^= 4
         if index % 2:
             np.testing.assert_array_equal(agent.model.get_weights(), expected_weights)
-        np.testing.assert_array_equal(agent.model.get_lattice(), expected)
+        np.testing.assert_array_equal(agent.head.get_lattice(), expected)
     shell.discard_version()
     for _ in range(2):
-        assert not agent.model.get_lattice().any()
+        assert not agent.head.get_lattice().any()
 
 
 def test_new_enrollment_discards_the_state_of_the_old_one_except_the_meter(tmp_path):
     write_enrollment_directory(tmp_path, CREDENTIAL, MANIFEST)
     with open_agent(tmp_path) as agent:
-        agent.model.receive_part(*create_part(0, 5)[:2])
+        agent.head.receive_part(*create_part(0, 5)[:2])
         train(agent, shell_count=1)
     with open_agent(tmp_path) as agent:
         assert (agent.model.version, agent.updates.sequence) == (5, 1)
@@ -250,14 +250,14 @@ def test_new_enrollment_discards_the_state_of_the_old_one_except_the_meter(tmp_p
 def test_download_resumes_after_a_reboot_that_tore_an_append(tmp_path):
     agent = create_agent(DirectoryStorage(tmp_path))
     part, data, lattice = create_part(0, 5)
-    agent.model.receive_part(part, data[:10])
+    agent.head.receive_part(part, data[:10])
     agent.storage.append("download-0", b"torn")
     agent = reboot(agent)
-    assert agent.model.get_progress()[0].partial == PartialDownload(0, 5, 10)
-    agent.model.receive_part(dataclasses.replace(part, offset=10), data[10:20])
+    assert agent.head.get_progress()[0].partial == PartialDownload(0, 5, 10)
+    agent.head.receive_part(dataclasses.replace(part, offset=10), data[10:20])
     agent = reboot(agent)
-    agent.model.receive_part(dataclasses.replace(part, offset=20), data[20:])
-    np.testing.assert_array_equal(agent.model.get_lattice(), lattice)
+    agent.head.receive_part(dataclasses.replace(part, offset=20), data[20:])
+    np.testing.assert_array_equal(agent.head.get_lattice(), lattice)
     assert [path.name for path in tmp_path.iterdir()] == ["shell-0"]
 
 
@@ -265,9 +265,9 @@ def test_download_resumes_after_a_reboot_that_tore_an_append(tmp_path):
 def test_corrupt_state_file_is_never_used_and_never_stops_the_agent(data):
     agent = create_agent()
     part, payload, lattice = create_part(0, 5)
-    agent.model.receive_part(part, payload)
+    agent.head.receive_part(part, payload)
     part, payload, _ = create_part(1, 5)
-    agent.model.receive_part(part, payload[:10])
+    agent.head.receive_part(part, payload[:10])
     agent.finish_transfer(create_reply(agent))
     train(agent, shell_count=1)
     deliver_verdict(agent, Verdict.ACKNOWLEDGED)
@@ -283,7 +283,7 @@ def test_corrupt_state_file_is_never_used_and_never_stops_the_agent(data):
     if offset == 0 and agent.storage.files.get(name):
         name = None  # The first checksum identifies the format version, so nothing is lost.
     assert name in agent.observer.lost_names or name in ("download-1", None)
-    np.testing.assert_array_equal(agent.model.get_lattice(), 0 if name == "shell-0" else lattice)
+    np.testing.assert_array_equal(agent.head.get_lattice(), 0 if name == "shell-0" else lattice)
     np.testing.assert_array_equal(
         agent.updates.read_residual(), [] if name == "update" else residual
     )
@@ -298,7 +298,7 @@ def test_large_weights_are_unmapped_when_they_are_freed():
     agent.model.get_weights()  # It would raise glibc's threshold for mapping an allocation.
     weights = agent.model.get_weights()
     np.testing.assert_array_equal(
-        weights, compute_weights(agent.manifest, agent.model.get_lattice())
+        weights, compute_weights(agent.manifest, agent.head.get_lattice())
     )
     resident_bytes, weight_bytes = psutil.Process().memory_info().rss, weights.nbytes
     del weights

@@ -44,7 +44,7 @@ def test_format_1_opens_whole(storage):
     assert {
         "files": FORMAT_1["files"],
         "version": agent.model.version,
-        "lattice": agent.model.get_lattice().tobytes().hex(),
+        "lattice": agent.head.get_lattice().tobytes().hex(),
         "residual": agent.updates.read_residual().tobytes().hex(),
         "payload": agent.updates.read_payload().hex(),
         "sequence": agent.updates.pending.sequence,

@@ -82,7 +82,7 @@ class Device(ManualHost):
             self.observer.assert_mass_reconciles(agent.updates)
             assert agent.model.version == self.agent.model.version
             published = self.coordinator.read_lattice(agent.model.version)
-            np.testing.assert_array_equal(agent.model.get_lattice(), published)
+            np.testing.assert_array_equal(agent.head.get_lattice(), published)
         assert self.observer.lost_names == []
 
 

@@ -18,7 +18,12 @@ CONFIG = ForecasterConfig(15_000)
 MANIFEST = create_manifest(CONFIG)
 WEIGHTS = compute_weights(MANIFEST, np.ones(MANIFEST.shell_bounds[1], np.int8))
 MODEL = SimpleNamespace(
-    version=1, shell_count=1, is_usable=True, training_slice=None, get_weights=WEIGHTS.copy
+    version=1,
+    shell_count=1,
+    is_usable=True,
+    is_training=False,
+    training_slice=None,
+    get_weights=WEIGHTS.copy,
 )
 
 

@@ -239,7 +239,13 @@ def test_simulated_probability_equals_that_of_an_agent(target_scale):
     histories = [replace(telemetry, values=telemetry.values[: row + 1]) for row in rows]
     forecaster = Forecaster(manifest, lambda: histories[0])
     forecaster.create_network((weights, 1)).correction.mix[:] = 0.2
-    model = Mock(version=1, shell_count=1, training_slice=None, get_weights=lambda: weights)
+    model = Mock(
+        version=1,
+        shell_count=1,
+        is_training=False,
+        training_slice=None,
+        get_weights=lambda: weights,
+    )
     stream = ForecastStream(config, model, forecaster, lambda: histories[0], capacity=2.0)
     expected = []
     while histories:

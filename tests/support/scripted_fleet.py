@@ -105,7 +105,7 @@ class ScriptedDevice(Observer):
         self._writer.record_reply(self.number, reply)
         self.agent.receive_verdict(reply)
         for part in reply.parts:
-            self.agent.model.receive_part(part, data[: part.length])
+            self.agent.head.receive_part(part, data[: part.length])
             data = data[part.length :]
         self.agent.report_activation()
         return reply

@@ -51,7 +51,7 @@ class _RecordingHost(ForecastHost):
         self._activation = ""
 
     def poll(self) -> None:
-        model = self._agent.model
+        model = self._agent.head
         checksum = zlib.crc32(model.get_lattice().data)
         activation = f"{model.version} {model.shell_count} {checksum}\n"
         if model.is_loaded and activation != self._activation:

@@ -10,8 +10,10 @@ from pathlib import Path
 
 from sparsefed.access_point.fault_log import FaultLog
 from sparsefed.access_point.forecast_stream import ForecastStream
-from sparsefed.access_point.heap import compute_row_limit
+from sparsefed.access_point.guarded_predictor import create_history
+from sparsefed.access_point.heap import compute_row_limit, has_spare_memory
 from sparsefed.access_point.output import TextOutput
+from sparsefed.access_point.paired_scorer import PairedScorer
 from sparsefed.access_point.row_feed import RowFeed, open_row_source
 from sparsefed.access_point.surge_counter import SurgeCounter, get_last_finished_day
 from sparsefed.access_point.termination import defer_termination
@@ -57,7 +59,7 @@ class ForecastHost(Host):
         is_reopened: bool = False,
         width_control: WidthControl | None = None,
     ) -> None:
-        config = ForecasterConfig.from_manifest(agent.manifest)
+        self._config = config = ForecasterConfig.from_manifest(agent.manifest)
         self._fault_log = FaultLog(self.get_uptime)
         row_source = open_row_source(telemetry, read_options, config.columns, agent.storage, self)
         row_limit = compute_row_limit(agent.credential.tier, len(config.columns))
@@ -74,16 +76,17 @@ class ForecastHost(Host):
             source.get_telemetry,
             false_alarms_per_day,
             width_control.policy.capacity if width_control else None,
+            has_spare_memory(agent.credential.tier, agent.manifest),
         )
         self._model = agent.model
-        self._model.keep_lattice_deflated()  # Takes 1.4 MB off the smallest tier's peak.
+        agent.head.keep_lattice_deflated()  # Takes 1.4 MB off the smallest tier's peak.
         self._surge_counter = SurgeCounter(
             config, false_alarms_per_day, agent.storage, agent.observer
         )
         self._surge_counts: SurgeCounts | None = None
         self._counted_state: tuple[int, bool] | None = None
         self._threshold_expiry_uptime = math.inf
-        self._width_control, self._horizon_steps = width_control, config.horizon_steps
+        self._width_control = width_control
         self._widening_file = WideningFile(agent.storage, agent.observer)
         self._maximum_sleep_seconds = (
             math.inf if isinstance(telemetry, Path) else telemetry.maximum_sleep_seconds
@@ -131,6 +134,14 @@ class ForecastHost(Host):
                 self._surge_counts = self._surge_counter.create_counts(telemetry, predict)
         return self._surge_counts
 
+    def create_scorer(self) -> PairedScorer:
+        return PairedScorer(
+            self._config,
+            self.forecaster,
+            lambda: create_history(self.source.get_telemetry(), self.forecaster),
+            self._width_control.policy if self._width_control else None,
+        )
+
     def record_surge_threshold(self, threshold: float | None) -> None:
         self.stream.fleet_threshold = threshold
         self._threshold_expiry_uptime = self.get_uptime() + _FLEET_THRESHOLD_SECONDS
@@ -165,7 +176,7 @@ class ForecastHost(Host):
         # An agent sleeps during a contact only while its training is paused, so this never delays
         # an upload and never adds to the memory of training.
         seconds = min(seconds, self._maximum_sleep_seconds)
-        start, is_training = self.get_uptime(), self._model.training_slice is not None
+        start, is_training = self.get_uptime(), self._model.is_training
         with self._record_errors(DeviceFault.OUTPUT, "calibrate the forecasts"):
             while not is_training and self.stream.update_calibration(self.is_busy()):
                 if self.get_uptime() - start >= _CALIBRATION_TIME_SHARE * seconds:
@@ -182,10 +193,13 @@ class ForecastHost(Host):
         with self._record_errors(DeviceFault.OUTPUT, "compute a forecast"):
             forecasts = self.stream.poll(self.source.due_times)
         records = [forecast.to_record() for forecast in forecasts]
+        if self._model.is_loaded and self._model.published_version != self._model.version:
+            for record in records:
+                record["weights_version"] = self._model.published_version
         if (control := self._width_control) is not None:
             with self._record_errors(DeviceFault.HOOK, "set the width"):
                 control.set_widening(self._widening_file.get_widening())
-                widths = control.record_rows(self.source, forecasts, self._horizon_steps)
+                widths = control.record_rows(self.source, forecasts, self._config.horizon_steps)
                 for record, width in zip(records, widths, strict=True):
                     record["width"] = width
                 if error := control.poll_hook(self.source.has_backlog):

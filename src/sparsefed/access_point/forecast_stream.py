@@ -63,13 +63,14 @@ class ForecastStream:
         get_telemetry: Callable[[], Telemetry],
         false_alarms_per_day: float = DEFAULT_FALSE_ALARMS_PER_DAY,
         capacity: float | None = None,
+        has_spare_memory: bool = True,
     ) -> None:
         self._capacity = capacity
         self.fleet_threshold: float | None = None
         self._config = config
         self._model = model
         self._predictor = GuardedPredictor(
-            config, model, forecaster, get_telemetry, false_alarms_per_day
+            config, model, forecaster, get_telemetry, false_alarms_per_day, has_spare_memory
         )
         self._get_telemetry = get_telemetry
         self._last_time: float | None = None

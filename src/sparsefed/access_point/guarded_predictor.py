@@ -41,7 +41,7 @@ _logger = logging.getLogger(__name__)
 
 
 class ActiveModel(Protocol):
-    """What forecasts need of a `LocalModel`."""
+    """What forecasts need of a `ServedModel`."""
 
     @property
     def version(self) -> int: ...
@@ -51,6 +51,8 @@ class ActiveModel(Protocol):
     def is_loaded(self) -> bool: ...
     @property
     def is_usable(self) -> bool: ...
+    @property
+    def is_training(self) -> bool: ...
     @property
     def training_slice(self) -> ModelSlice | None: ...
     def get_weights(self) -> Floats: ...
@@ -79,6 +81,12 @@ class _SliceSummary:
     """Only of a slice with at most `_RESIDENT_WEIGHT_COUNT` weights."""
 
 
+def create_history(telemetry: Telemetry, forecaster: Forecaster) -> History:
+    capacity = get_history_capacity(telemetry.interval_seconds)
+    row_limit = min(forecaster.row_limit, capacity)
+    return History(telemetry, row_limit, forecaster.get_whole_target(), capacity)
+
+
 class GuardedPredictor:
     """Falls back to the regression without readable weights, and to persistence after an error."""
 
@@ -89,7 +97,10 @@ class GuardedPredictor:
         forecaster: Forecaster,
         get_telemetry: Callable[[], Telemetry],
         false_alarms_per_day: float,
+        has_spare_memory: bool = True,
     ) -> None:
+        """Without `has_spare_memory`, no other weights are read while the device trains."""
+        self._has_spare_memory = has_spare_memory
         self._config, self._model, self._forecaster = config, model, forecaster
         self._get_telemetry = get_telemetry
         self._false_alarms_per_day = false_alarms_per_day
@@ -137,10 +148,7 @@ class GuardedPredictor:
             self._guard = self._upper_factor = self._classifier = None
             self._cancel_calibration()
         self._update_summary()
-        telemetry, forecaster = self._get_telemetry(), self._forecaster
-        capacity = get_history_capacity(telemetry.interval_seconds)
-        row_limit = min(forecaster.row_limit, capacity)
-        history = History(telemetry, row_limit, forecaster.get_whole_target(), capacity)
+        history = create_history(self._get_telemetry(), self._forecaster)
         for block, rows in generate_blocks(self._config, history, origin_rows):
             block.adopt_fits(self._fits)
             self._fits = block.fits
@@ -176,7 +184,7 @@ class GuardedPredictor:
     def _calibrate(self, block: Block, guard_row: int) -> Guard:
         """Start the fits that are due, finish those of a small slice, and return the guard."""
         has_model, is_small = self._summary.weight_count > 0, self._is_small()
-        is_training, key = self._model.training_slice is not None, (*self._get_key(), has_model)
+        is_training, key = self._model.is_training, (*self._get_key(), has_model)
         if not is_training or (is_small and self._guard is None):
             if self._upper_key != key:
                 self._upper_key, self._upper_steps = key, self._generate_upper_steps(block)
@@ -241,7 +249,7 @@ class GuardedPredictor:
         try:
             if block.has_fit:
                 network = self._summary.surge_network
-                key, is_training = self._get_key(), self._model.training_slice is not None
+                key, is_training = self._get_key(), self._model.is_training
                 if self._classifier is None or not (self._classifier_key == key or is_training):
                     self._classifier = block.fit_classifier(network, margin=None)
                     self._classifier_key = None if is_training else key
@@ -279,8 +287,9 @@ class GuardedPredictor:
 
     def _get_model_slice(self) -> ModelSlice | None:
         model = self._model
+        is_readable = self._has_spare_memory or not model.is_training or bool(model.training_slice)
         try:
-            if model.is_usable:
+            if model.is_usable and is_readable:
                 return model.training_slice or (model.get_weights(), model.shell_count)
         except (OSError, MemoryError) as error:
             self._log_error("the regression", error)

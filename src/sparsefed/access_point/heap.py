@@ -4,11 +4,13 @@ import gc
 
 from sparsefed.device.allocation import C_LIBRARY, trim_heap, trim_heap_before_allocations
 from sparsefed.forecasting.features import HISTORY_ROW_COUNT
+from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.tiers import TIERS
 
 _M_MMAP_THRESHOLD = -3  # From glibc's malloc.h.
 _MMAP_THRESHOLD_BYTES = 96 << 10  # Below all columns of a fit's rows, and above one in float64.
 _SMALLEST_TIER_CELL_COUNT = 40_320
+_SPARE_WEIGHT_COUNT = 500_000
 _TARGET_COST_COLUMN_COUNT = 3  # The target's own inputs take as much memory as this many columns.
 
 
@@ -27,6 +29,11 @@ def compute_row_limit(tier: int, column_count: int) -> int:
     if tier != TIERS[0]:
         return HISTORY_ROW_COUNT
     return _SMALLEST_TIER_CELL_COUNT // (max(column_count, 2) + _TARGET_COST_COLUMN_COUNT)
+
+
+def has_spare_memory(tier: int, manifest: Manifest) -> bool:
+    """Return whether a second set of weights fits beside the one under training."""
+    return tier != TIERS[0] or manifest.shell_bounds[1] <= _SPARE_WEIGHT_COUNT
 
 
 def collect_garbage() -> None:

@@ -103,6 +103,16 @@ class VersionActivated(DeviceEvent, tag=4):
     """One for each active shell, computed from the lattice that the device holds."""
 
 
+class VersionServed(DeviceEvent, tag=14):
+    """An assignment, or its end, has changed the weights that forecast."""
+
+    time: float
+    model_version: int
+    version: int
+    checksums: tuple[int, ...]
+    """One for each served shell, computed from the lattice that the device holds."""
+
+
 class WireBytesCounted(DeviceEvent, tag=5):
     day: int
     byte_count: int
@@ -191,6 +201,7 @@ Event = (
     | UploadSent
     | ReplyReceived
     | VersionActivated
+    | VersionServed
     | WireBytesCounted
     | MassMeasured
     | DiskWiped

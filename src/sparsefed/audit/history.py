@@ -131,12 +131,18 @@ class HistoryWriter:
         )
 
     def record_activation(self, device_number: int, version: int, lattice: IntegerArray) -> None:
-        """Record that the device now forecasts with `lattice`, its active slice of `version`."""
+        """Record that the device now holds `lattice`, its active slice of `version`."""
         checksums = compute_lattice_checksums(lattice, self.description.shell_bounds)
         self._append(events.VersionActivated(device_number, version, checksums))
 
     def record_sample(self, device_number: int, time: float, epsilon: float) -> None:
         self._append(events.SampleDrawn(device_number, time, epsilon))
+
+    def record_serving(
+        self, device_number: int, time: float, number: int, version: int, lattice: IntegerArray
+    ) -> None:
+        checksums = compute_lattice_checksums(lattice, self.description.shell_bounds)
+        self._append(events.VersionServed(device_number, time, number, version, checksums))
 
     def record_epoch(self, device_number: int, epoch_id: int) -> None:
         self._append(events.EpochEntered(device_number, epoch_id))

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from sparsefed.device.local_model import LocalModel
 from sparsefed.device.observer import Observer
+from sparsefed.device.serving.served_model import ServedModel
 from sparsefed.device.state.state_files import load_record, overwrite_record
 from sparsefed.device.state.storage import StateStorage
 from sparsefed.device.state.updates import UpdateStore
@@ -45,6 +46,7 @@ class _TransferRecord:
 class Agent:
     """One device's model, residual, pending update and transfer number.
 
+    `head` has the weights that the device trains, and `model` those that forecast.
     `initial_weights` is the flat version 0 of a model that has a pretrained start.
     `prepare_storage` runs before the first state file is read.
     `file_digest` is the model digest of the enrollment directory, if the agent has one.
@@ -66,7 +68,8 @@ class Agent:
         self.storage = storage
         self.observer = observer or Observer()
         shell_count = get_shell_count(credential.tier, manifest)
-        self.model = LocalModel(manifest, shell_count, storage, self.observer, initial_weights)
+        self.head = LocalModel(manifest, shell_count, storage, self.observer, initial_weights)
+        self.model = ServedModel(self.head, storage, self.observer)
         self.updates = UpdateStore(manifest, storage, self.observer)
         self._prepare_storage = prepare_storage
         self._transfer_number = 0
@@ -84,6 +87,7 @@ class Agent:
             self._prepare_storage()
             self._prepare_storage = None
         self.model.load()
+        self.head.load()
         try:
             self._load_transfer()
         finally:
@@ -94,8 +98,12 @@ class Agent:
         if self._transfer_number == 0:
             record = load_record(self.storage, _TRANSFER_FILE_NAME, _TransferRecord, self.observer)
             record = record or _TransferRecord(1)
-            self.model.record_reached_slice(record.version, record.shell_count)
+            self.head.record_reached_slice(record.version, record.shell_count)
             self._transfer_number = record.number
+
+    def get_next_version(self) -> int:
+        """Return a number above all that the host has seen, for the weights of a new state."""
+        return max(self.head.version, self.model.version) + 1
 
     def create_check_in(self, day: int, spent_bytes: int, carried_bytes: int) -> CheckIn:
         """Return the next check-in. It is the only message besides an update that is ever sent."""
@@ -106,19 +114,20 @@ class Agent:
             day=day,
             spent_bytes=spent_bytes,
             carried_bytes=carried_bytes,
-            shells=self.model.get_progress(),
-            fingerprint=compute_fingerprint(self.model.get_identity()),
+            shells=self.head.get_progress(),
+            fingerprint=compute_fingerprint(self.head.get_identity()),
             agent_version=VERSION_CODE,
+            serving_version=self.model.published_version if self.model.assignment else None,
         )
 
     def create_upload_header(self) -> UpdateHeader | None:
         """Return the message that precedes the payload of the pending update, if there is one."""
-        fingerprint = compute_fingerprint(replace(self.model.get_identity(), checksums=()))
+        fingerprint = compute_fingerprint(replace(self.head.get_identity(), checksums=()))
         return self.updates.pending and replace(self.updates.pending, fingerprint=fingerprint)
 
     def receive_mismatch(self, identity: Identity, reply: Reply) -> None:
         """Relate the updates to the history of `identity`. Raise IdentityError for a past one."""
-        self.model.check_epoch(identity)
+        self.head.check_epoch(identity)
         self.updates.enter_history(reply.sequence if reply.is_sequence_acknowledged else None)
 
     def receive_verdict(self, reply: Reply) -> None:
@@ -127,29 +136,30 @@ class Agent:
             self.updates.record_verdict(reply.verdict, reply.sequence)
 
     def finish_transfer(self, reply: Reply) -> None:
-        """Advance the transfer number, once `model` has all parts of a check-in's reply."""
+        """Advance the transfer number, once `head` has all parts of a check-in's reply."""
         number = max(reply.transfer_number + 1, self._transfer_number)
-        record = _TransferRecord(number, self.model.version, self.model.shell_count)
+        record = _TransferRecord(number, self.head.version, self.head.shell_count)
         overwrite_record(self.storage, _TRANSFER_FILE_NAME, record)
         self._transfer_number = number
-        self.model.reached_version = record.version
-        self.model.confirm_digest()
+        self.head.reached_version = record.version
+        self.head.confirm_digest()
 
     def report_activation(self) -> None:
-        """Tell the observer about the active slice, if it has changed."""
-        activation = self.model.published_version, self.model.shell_count
-        is_active = self.model.is_loaded and not self.model.is_outdated
+        """Select the weights that forecast, and tell the observer what has changed."""
+        activation = self.head.published_version, self.head.shell_count
+        is_active = self.head.is_loaded and not self.head.is_outdated
         if is_active and activation != self._reported_activation:
             self._reported_activation = activation
-            self.observer.record_activation(*activation, self.model.get_lattice())
+            self.observer.record_activation(*activation, self.head.get_lattice())
+        self.model.activate()
 
     def is_ready_for(self, reply: Reply) -> bool:
         """Return whether the device holds what the assignment of `reply` needs."""
         return (
             reply.assignment is not None
             and self.updates.pending is None
-            and self.model.published_version == reply.head_version
-            and 1 <= reply.assignment.shell_count <= self.model.shell_count
+            and self.head.published_version == reply.head_version
+            and 1 <= reply.assignment.shell_count <= self.head.shell_count
         )
 
     def train(self, trainer: Trainer, reply: Reply, should_continue: Callable[[], bool]) -> None:
@@ -170,7 +180,7 @@ class Agent:
         prepare_train_call(trainer, step_count, seed)
         workspace = self.updates.allocate_workspace(assignment)
         weights = workspace[: self.manifest.shell_bounds[shell_count]]
-        with self.model.track_change(weights, shell_count):
+        with self.head.track_change(weights, shell_count):
             has_data = trainer.train(
                 weights, shell_count, step_count, assignment.learning_rate, seed, should_continue
             )

@@ -2,6 +2,7 @@
 
 import time
 
+from sparsefed.device.serving.comparison import Scorer
 from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.surges import SurgeCounts
@@ -41,6 +42,10 @@ class Host:
 
     def get_surge_counts(self) -> SurgeCounts | None:
         """Return the newest counts. The agent sends them if they have changed."""
+        return None
+
+    def create_scorer(self) -> Scorer | None:
+        """Return what compares two sets of weights on the rows from now on, if the host can."""
         return None
 
     def record_surge_threshold(self, threshold: float | None) -> None:

@@ -1,7 +1,8 @@
-"""The published weights that a device holds. Each shell has its own version."""
+"""The published weights that a device holds. Each shell has its own version, and copies."""
 
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from contextlib import contextmanager
+from functools import partial
 from itertools import pairwise
 
 import numpy as np
@@ -10,7 +11,9 @@ from numpy.typing import NDArray
 from sparsefed.device.allocation import allocate_weights
 from sparsefed.device.observer import Observer
 from sparsefed.device.state.epochs import EpochStore, IdentityError
-from sparsefed.device.state.shell import Lattice, Shell
+from sparsefed.device.state.lattices import Lattice
+from sparsefed.device.state.shell import Shell
+from sparsefed.device.state.shell_copies import LostCopyError
 from sparsefed.device.state.storage import StateStorage
 from sparsefed.model.digest import compute_model_digest
 from sparsefed.model.manifest import Manifest
@@ -24,7 +27,7 @@ from sparsefed.protocol.messages import Identity, Part, ShellProgress
 
 
 class LocalModel:
-    """The active slice is the leading shells that have the version of shell 0."""
+    """The head, which the device trains: the leading shells that have the version of shell 0."""
 
     def __init__(
         self,
@@ -91,7 +94,11 @@ class LocalModel:
     def _get_stored_version(self) -> int:
         # New model files cannot load the old model's state, whose number stays until it is retired.
         foreign_version = 0 if self._has_cluster_digest() else self._shells[0].foreign_version
-        return max(self.published_version, foreign_version) + self._epochs.record.version_offset
+        return max(self.published_version, foreign_version) + self.version_offset
+
+    @property
+    def version_offset(self) -> int:
+        return self._epochs.record.version_offset
 
     @property
     def published_version(self) -> int:
@@ -105,20 +112,43 @@ class LocalModel:
         inactive = (i for i, shell in enumerate(self._shells) if shell.version != version)
         return next(inactive, len(self._shells))
 
+    def count_shells(self, version: int) -> int:
+        """Return how many leading shells have `version`, as their own or as a copy."""
+        missing = (i for i, shell in enumerate(self._shells) if not shell.has_version(version))
+        return (
+            self.shell_count
+            if version == self.published_version
+            else next(missing, len(self._shells))
+        )
+
     @property
-    def is_trained(self) -> bool:
-        """Whether the active weights are the cluster's, and are more than a random start."""
-        # A replacement or a rollback publishes the weights of version 0 under a later number.
-        is_initial = all(shell.is_zero for shell in self._shells[: self.shell_count])
-        return self.is_usable and (not is_initial or self._initial_weights is not None)
+    def is_training(self) -> bool:
+        return self.training_slice is not None
 
     @property
     def is_usable(self) -> bool:
-        """Like `is_trained`, but also for a later version in which no weight has moved yet."""
-        has_weights = self.published_version > 0 or self._initial_weights is not None
-        return (
-            has_weights and self.is_loaded and not self.is_outdated and self._has_cluster_digest()
-        )
+        return self.can_use_version(self.published_version)
+
+    def can_use_version(self, version: int) -> bool:
+        """Return whether `version` is held, is the cluster's, and is not a seeded version 0."""
+        has_weights = version > 0 or self._initial_weights is not None
+        is_valid = self.is_loaded and not self.is_outdated and self._has_cluster_digest()
+        return has_weights and is_valid and self.count_shells(version) > 0
+
+    def is_seeded(self, version: int) -> bool:
+        """Return whether the held `version` has the weights of a seeded version 0."""
+        # A replacement or a rollback publishes the weights of version 0 under a later number.
+        shells = self._shells[: self.count_shells(version)]
+        return self._initial_weights is None and all(shell.is_zero_at(version) for shell in shells)
+
+    def require_copies(self, versions: Container[int]) -> None:
+        """Keep a copy of each of `versions` that a shell leaves or receives from now on."""
+        for shell in self._shells:
+            shell.copies.required_versions = versions
+
+    def discard_unrequired_copies(self) -> None:
+        for shell in self._shells:
+            shell.copies.discard_unrequired()
 
     def check_digest(self) -> None:
         """Raise IdentityError if the model files are known to differ from the cluster's."""
@@ -163,6 +193,7 @@ class LocalModel:
         self._require_cluster_digest()
         for shell in self._shells:
             shell.discard_download()  # The identity does not cover the version that it leads to.
+            shell.copies.discard_from(shell.version)  # Nor these, which damage has left behind.
         pairs = zip(self._shells, identity.checksums, strict=False)
         undone_shells = [shell for shell, checksum in pairs if shell.checksum != checksum]
         if undone_shells or self.is_outdated:  # This history may not have `reached_version`.
@@ -173,19 +204,36 @@ class LocalModel:
     def _has_cluster_digest(self) -> bool:
         return self._epochs.record.model_digest in (None, self._digest)
 
-    def get_lattice(self) -> Lattice:
-        """Return the active slice's lattice, which the next download can change."""
-        if (lattice := self._lattice) is None:
-            return self._shells[0].release_lattice()
-        return lattice[: self._manifest.shell_bounds[self.shell_count]]
+    def get_lattice(self, version: int | None = None) -> Lattice:
+        """Return the lattice of the head or a held `version`. The next download can change it."""
+        if version is None or version == self.published_version:
+            if (lattice := self._lattice) is None:
+                return self._shells[0].release_lattice()
+            return lattice[: self._manifest.shell_bounds[self.shell_count]]
+        indices = self._open_lattice(version, self.count_shells(version))
+        return indices[0 : len(indices)]
 
-    def _open_lattice(self, size: int) -> LatticeIndices:
-        """Return the first `size` indices, for one pass in order."""
-        return self._shells[0].stream_lattice() if self._lattice is None else self._lattice[:size]
+    def _open_lattice(self, version: int, shell_count: int) -> LatticeIndices:
+        """Return the indices of the first `shell_count` shells, for one pass in order."""
+        if version == self.published_version:
+            size = self._manifest.shell_bounds[shell_count]
+            return (
+                self._shells[0].stream_lattice() if self._lattice is None else self._lattice[:size]
+            )
+        parts = [
+            shell.lattice if shell.version == version else shell.stream_copy(version)
+            for shell in self._shells[:shell_count]
+        ]
+        return parts[0] if len(parts) == 1 else np.concatenate([x[0 : len(x)] for x in parts])
 
-    def get_weights(self) -> NDArray[np.float32]:
-        """Return a new array with the active slice's flat weights. Only the lattice is resident."""
-        lattice = self._open_lattice(self._manifest.shell_bounds[self.shell_count])
+    def get_weights(
+        self, version: int | None = None, shell_count: int | None = None
+    ) -> NDArray[np.float32]:
+        """Return a new array with the flat weights of the head, or of a held `version`."""
+        version = self.published_version if version is None else version
+        if not (shell_count := shell_count or self.count_shells(version)):
+            raise LostCopyError(f"the device does not hold version {version}")
+        lattice = self._open_lattice(version, shell_count)
         weights = allocate_weights(len(lattice))
         return compute_weights(self._manifest, lattice, self._initial_weights, out=weights)
 
@@ -195,15 +243,15 @@ class LocalModel:
 
         The version is computed twice, because the smallest tier has no room for a second copy.
         """
-        manifest, size, initial_weights = self._manifest, len(weights), self._initial_weights
-        compute_weights(manifest, self._open_lattice(size), initial_weights, out=weights)
+        manifest, initial_weights = self._manifest, self._initial_weights
+        open_lattice = partial(self._open_lattice, self.published_version, shell_count)
+        compute_weights(manifest, open_lattice(), initial_weights, out=weights)
         self.training_slice = weights, shell_count
         try:
             yield
         finally:
             self.training_slice = None
-        lattice = self._open_lattice(size)
-        for part, chunk in generate_weight_chunks(manifest, lattice, initial_weights):
+        for part, chunk in generate_weight_chunks(manifest, open_lattice(), initial_weights):
             weights[part] -= chunk
 
     def get_progress(self) -> tuple[ShellProgress, ...]:
@@ -212,5 +260,6 @@ class LocalModel:
     def receive_part(self, part: Part, data: bytes) -> None:
         """Take `data`, which starts at `part.offset` and may be shorter than `part.length`."""
         # An active outer shell that moved before shell 0 would narrow the active version.
-        if part.shell < len(self._shells) and not 0 < part.shell < self.shell_count:
+        is_narrowing = 0 < part.shell < self.shell_count and part.to_version > part.from_version
+        if part.shell < len(self._shells) and not is_narrowing:
             self._shells[part.shell].receive(part, data)

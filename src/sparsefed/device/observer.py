@@ -51,7 +51,15 @@ class Observer:
     def record_activation(
         self, version: int, shell_count: int, lattice: NDArray[np.signedinteger]
     ) -> None:
-        """The device now forecasts and trains with the first `shell_count` shells of `version`."""
+        """The device now trains the first `shell_count` shells of `version`.
+
+        Unless `record_serving` has named other weights, it also forecasts with them.
+        """
+
+    def record_serving(
+        self, number: int, version: int, shell_count: int, lattice: NDArray[np.signedinteger]
+    ) -> None:
+        """An assignment, or its end, lets `version` forecast as the `model_version` `number`."""
 
     def record_epoch(self, epoch_id: int) -> None:
         """Later events belong to `epoch_id`. Before the first call, they belong to epoch 0."""
@@ -126,6 +134,13 @@ class LoggingObserver(Observer):
         self, version: int, shell_count: int, lattice: NDArray[np.signedinteger]
     ) -> None:
         _logger.info("activated version %d with %d shells", version, shell_count)
+
+    def record_serving(
+        self, number: int, version: int, shell_count: int, lattice: NDArray[np.signedinteger]
+    ) -> None:
+        _logger.info(
+            "serving version %d with %d shells, as number %d", version, shell_count, number
+        )
 
     def record_epoch(self, epoch_id: int) -> None:
         _logger.info("the cluster is in epoch %d", epoch_id)

@@ -4,8 +4,9 @@ import dataclasses
 import functools
 import math
 
+from sparsefed.device.agent import Agent
 from sparsefed.device.host import Host
-from sparsefed.device.local_model import LocalModel
+from sparsefed.device.serving.comparison import CandidateComparison, Scorer, TrainerScorer
 from sparsefed.device.trainer import Trainer
 from sparsefed.protocol.faults import DeviceFault
 from sparsefed.protocol.messages import Action, CheckIn, Reply, round_error_percent
@@ -23,8 +24,9 @@ _Percents = tuple[int | None, int | None]
 class Reporter:
     """Sends the model's error (a few times a day) and surge counts until a gateway has them."""
 
-    def __init__(self, model: LocalModel, trainer: Trainer, host: Host) -> None:
-        self._model = model
+    def __init__(self, agent: Agent, trainer: Trainer, host: Host) -> None:
+        self._model, self._served_model = agent.head, agent.model
+        self._comparison = CandidateComparison(agent.head, self._create_scorer)
         self._trainer = trainer
         self._host = host
         self._next_error_uptime = -math.inf
@@ -36,6 +38,7 @@ class Reporter:
     def add_reports(self, check_in: CheckIn) -> CheckIn:
         error_percent, regression_percent = self._measure_errors()
         is_busy, surge_counts = self._host.is_busy(), self._host.get_surge_counts()
+        self._comparison.follow_assignment(self._served_model.assignment)
         # A host may return NumPy scalars, which the wire format does not encode.
         return dataclasses.replace(
             check_in,
@@ -45,10 +48,13 @@ class Reporter:
             error_percent=error_percent,
             regression_percent=regression_percent,
             surge_counts=None if surge_counts == self._sent_surge_counts else surge_counts,
+            comparison=None if is_busy else self._comparison.compare_versions(),
+            cannot_compare=error_percent is not None and self._create_scorer() is None,
         )
 
     def receive_reply(self, check_in: CheckIn, reply: Reply) -> None:
         self._sent_surge_counts = check_in.surge_counts or self._sent_surge_counts
+        self._comparison.follow_assignment(self._served_model.assignment)
         # A gateway may store no errors from a verdict query, or from a check-in to be repeated.
         has_errors = (check_in.error_percent, check_in.regression_percent) != _NO_PERCENTS
         if has_errors and check_in.pending is None and reply.action is not Action.CHECK_IN:
@@ -58,6 +64,11 @@ class Reporter:
         self._host.record_surge_threshold(decode_threshold(reply.surge_threshold))
         if reply.identity is None:  # A reply with an identity has no settings.
             self._host.record_widening(decode_widening(reply.widening))
+
+    def _create_scorer(self) -> Scorer | None:
+        if measure_errors := getattr(self._trainer, "measure_squared_errors", None):
+            return TrainerScorer(measure_errors, self._host.get_wall_time())
+        return self._host.create_scorer()
 
     def _measure_errors(self) -> _Percents:
         """Return the error in percent of the baseline's and of the regression's, if it is due."""

@@ -105,7 +105,7 @@ class Runner:
         self._message: CheckIn | UpdateHeader | None = None
         self._deadline = math.inf
         self._seconds_per_byte = 0.0
-        self._reporter = Reporter(agent.model, trainer, self._host)
+        self._reporter = Reporter(agent, trainer, self._host)
         transport.router.first_index = agent.credential.device_number
         transport.resume_failover(self._schedule.failure_count)
         self._addresses = AnnouncedAddresses(
@@ -242,6 +242,8 @@ class Runner:
         )
         reply, response = self._exchange_message(message, b"")
         try:
+            if reply.identity is None:
+                self._agent.model.receive_assignment(reply.serving)
             for part in reply.parts:
                 self._download_part(response, part)
         finally:
@@ -303,9 +305,9 @@ class Runner:
         if (
             reply.identity is not None
             and not find_offer(agent, reply)
-            and (is_check_in or agent.model.has_model(reply.identity))
+            and (is_check_in or agent.head.has_model(reply.identity))
         ):
-            agent.model.adopt_identity(reply.identity)
+            agent.head.adopt_identity(reply.identity)
         if reply.assignment is not None:
             self._deadline = self._host.get_uptime() + reply.assignment.deadline - reply.time
         elif agent.updates.pending is None:
@@ -337,9 +339,9 @@ class Runner:
                     data += response.read_some(size - len(data))
             except _EXCHANGE_ERRORS:
                 if data:
-                    self._agent.model.receive_part(part, bytes(data))
+                    self._agent.head.receive_part(part, bytes(data))
                 raise
-            self._agent.model.receive_part(part, bytes(data))
+            self._agent.head.receive_part(part, bytes(data))
             part = dataclasses.replace(part, offset=part.offset + size)
             if part.offset == stop:
                 return

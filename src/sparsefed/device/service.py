@@ -85,7 +85,7 @@ def open_agent(
         weights = stack.enter_context(_open_initial_weights(weights_path, manifest))
         agent = _create_agent(credential, manifest, weights, storage, observer)
         try:
-            agent.model.check_digest()
+            agent.head.check_digest()
         except IdentityError as error:
             _logger.error("%s", error)
         record_current_state(enrollment_directory)

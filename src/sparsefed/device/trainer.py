@@ -15,6 +15,9 @@ class Trainer(Protocol):
     devices report a ratio above 1. And it may have `set_input_noise`, which gets the plan's
     `input_noise` before each `train`.
 
+    With `measure_squared_errors(weights, shell_count, start_time)`, the device scores the
+    candidates of rollouts. It returns the squared error of each row after that Unix time, in order.
+
     Work that needs much memory and no weights can go into `prepare_train_call(step_count, seed)`
     and `prepare_error_ratio()`. If they exist, they are called before the weights are allocated.
     With the second, both ratios get the same array, which they must not change.

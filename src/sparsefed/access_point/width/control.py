@@ -6,7 +6,6 @@ from collections.abc import Callable, Sequence
 from sparsefed.access_point.forecast_stream import Forecast
 from sparsefed.access_point.row_feed import RowFeed
 from sparsefed.access_point.width.decision import (
-    OVERLOAD_SHARE,
     Width,
     WidthDecision,
     WidthPolicy,
@@ -14,7 +13,7 @@ from sparsefed.access_point.width.decision import (
     is_congestion_expected,
 )
 from sparsefed.access_point.width.hook import HookRunner
-from sparsefed.access_point.width.recurrence import LEAD_ROW_COUNT, is_overload_due
+from sparsefed.access_point.width.replay import record_warnings
 from sparsefed.device.host import Host
 from sparsefed.protocol.widening import Widening
 from sparsefed.telemetry.measurements import Telemetry, format_timestamp
@@ -64,11 +63,9 @@ class WidthControl:
                 self._last_origin = origin
                 self._decision.record_new_row(uptime, interval)
             self._decision.record_load(uptime, load, interval)
-            if origin in warned_origins:
-                self._decision.record_expected_congestion(uptime, interval, horizon_steps)
             loads = target[: max(len(target) - telemetry.row_count + row + 1, 0)]
-            if is_overload_due(loads, OVERLOAD_SHARE * capacity):
-                self._decision.record_expected_congestion(uptime, interval, LEAD_ROW_COUNT)
+            warned_steps = horizon_steps if origin in warned_origins else None
+            record_warnings(self._decision, uptime, interval, loads, capacity, warned_steps)
             widths[origin] = self._decision.get_width(uptime)
         if not feed.has_backlog:  # The newest sample follows every finished row.
             self._decision.record_load(uptime, feed.row_source.pop_present_load(), interval)

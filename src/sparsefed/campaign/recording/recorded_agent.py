@@ -49,7 +49,7 @@ class _RecordingObserver(observer.LoggingObserver):
             "update",
             sequence=header.sequence,
             base_version=header.base_version,
-            base_crc=zlib.crc32(self.agent.model.get_lattice()[: bounds[header.shell_count]].data),
+            base_crc=zlib.crc32(self.agent.head.get_lattice()[: bounds[header.shell_count]].data),
             shell_count=header.shell_count,
             shell_bounds=bounds,
         )

@@ -23,7 +23,7 @@ from sparsefed.protocol.manifest_transfer import decompress_manifest
 from sparsefed.protocol.messages import Identity, ModelOffer, Reply, Verdict
 
 _FILE_NAME = "model"
-_RETIRED_FILE_NAME = re.compile(r"(shell|download)-\d+|update")
+_RETIRED_FILE_NAME = re.compile(r"(shell|download)-\d+|copy-\d+-\d+|update")
 
 
 class ModelReplaced(EnrollmentChanged):
@@ -75,7 +75,7 @@ def finish_installation(
 
 def find_offer(agent: Agent, reply: Reply) -> ModelOffer | None:
     """Return the offer of another model than the agent's, if `reply` has or implies one."""
-    if reply.identity is None or agent.model.has_model(reply.identity):
+    if reply.identity is None or agent.head.has_model(reply.identity):
         return None
     if reply.model_offer is None and reply.identity.model_digest == agent.file_digest:
         # A backup from before the first replacement was restored.
@@ -91,14 +91,14 @@ def accept_offer(agent: Agent, host: Host, identity: Identity, offer: ModelOffer
     if identity.model_digest != agent.file_digest:
         _check_offer(host, identity, offer)
     # A firmware upgrade can install other model files while the cluster's model stays the same.
-    if is_retired := not agent.model.has_state_of(identity):
+    if is_retired := not agent.head.has_state_of(identity):
         _retire_residual(agent, offer)
     record = _ModelRecord(
         identity.model_digest,
         identity.epoch_id,
         offer.manifest,
         agent.file_digest,
-        version_offset=agent.model.version + 1,
+        version_offset=agent.get_next_version(),
         has_retired_files=is_retired,
     )
     try:

@@ -147,7 +147,7 @@ class CredentialRenewal:
         if self._directory and not (is_same_unit and has_same_number):
             if has_same_id:  # The host must see no lower version, even if the state is deleted.
                 save_successor(
-                    agent.storage, issued, agent.observer, is_same_unit, agent.model.version + 1
+                    agent.storage, issued, agent.observer, is_same_unit, agent.get_next_version()
                 )
             _install_enrollment(self._directory, create_successor(credential, issued))
 

@@ -4,27 +4,24 @@ The file `shell-N` is a snapshot of the lattice followed by a log of differences
 writes about as many bytes as it downloads.
 """
 
-import io
 import mmap
 import zlib
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property
-from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from sparsefed.compression.codec import CodecError, add_payload
 from sparsefed.device.observer import Observer
 from sparsefed.device.state.download import Download
+from sparsefed.device.state.lattices import Lattice, LatticeStream, deflate_lattice
+from sparsefed.device.state.shell_copies import ShellCopies
 from sparsefed.device.state.state_files import append_frame, read_state, write_state
 from sparsefed.device.state.storage import StateStorage
 from sparsefed.model.weights import LatticeIndices, compute_shell_checksum
 from sparsefed.protocol.binary import DecodeError, decode_record, encode_record
 from sparsefed.protocol.messages import Part, ShellProgress
-
-Lattice = NDArray[np.signedinteger]
 
 # Bounds the replay at boot. The log also ends when it is twice the snapshot's size.
 _MAXIMUM_LOG_LENGTH = 64
@@ -44,22 +41,6 @@ class _LogEntry:
     difference: bytes
 
 
-class _LatticeStream:
-    def __init__(self, data: bytes, dtype: np.dtype[Any], byte_count: int) -> None:
-        self._file, self._inflater = io.BytesIO(data), zlib.decompressobj()
-        self._dtype, self._byte_count = dtype, byte_count
-
-    def __len__(self) -> int:
-        return self._byte_count // self._dtype.itemsize
-
-    def __getitem__(self, part: slice) -> Lattice:
-        data, size = b"", (part.stop - part.start) * self._dtype.itemsize
-        while len(data) < size and not self._inflater.eof:
-            deflated = self._inflater.unconsumed_tail or self._file.read(io.DEFAULT_BUFFER_SIZE)
-            data += self._inflater.decompress(deflated, size - len(data))
-        return np.frombuffer(data, self._dtype)
-
-
 class Shell:
     """`lattice` is changed in place. Until `release_lattice`, it is a view into the slice's."""
 
@@ -76,6 +57,7 @@ class Shell:
         self._observer = observer
         self._file_name = f"shell-{index}"
         self._download = Download(f"download-{index}", storage, observer)
+        self.copies = ShellCopies(index, lattice.nbytes, storage, observer)
         # None unless the file is known to end at `version`. The next write is then a snapshot.
         self._log_sizes: list[int] | None = None
         self.is_loaded = False
@@ -100,14 +82,14 @@ class Shell:
         """Like `release_lattice`, for one pass in order, which needs no memory for the array."""
         if "lattice" in vars(self) or zlib.crc32(self._deflated_lattice) != self._deflated_checksum:
             return self.release_lattice()
-        return _LatticeStream(self._deflated_lattice, self._dtype, self._byte_count)
+        return LatticeStream(self._deflated_lattice, self._dtype, self._byte_count)
 
     def release_lattice(self) -> Lattice:
         """Return `lattice`, and keep only a deflated copy. The next use gets a new array."""
         lattice = self.lattice
         if self.is_loaded:
             if not self._deflated_lattice:
-                self._deflated_lattice = _deflate_lattice(lattice)
+                self._deflated_lattice = deflate_lattice(lattice)
                 self._deflated_checksum = zlib.crc32(self._deflated_lattice)
             del self.lattice
         return lattice
@@ -121,13 +103,29 @@ class Shell:
         self.checksum = compute_shell_checksum(self.lattice) if self.version else 0
         self.is_zero = not (self.version and self.lattice.any())
         self._download.load()
+        self.copies.load()
         self.is_loaded = True
 
     def get_progress(self) -> ShellProgress:
         partial = self._download.progress
         # A power loss can leave the download of a difference that has been applied.
         is_usable = partial and self._can_apply(partial.from_version, partial.to_version)
-        return ShellProgress(self.version, partial if is_usable else None)
+        return ShellProgress(self.version, partial if is_usable else None, self._list_copies())
+
+    def has_version(self, version: int) -> bool:
+        return version in (0, self.version) or version in self._list_copies()
+
+    def is_zero_at(self, version: int) -> bool:
+        """Return whether the weights of a `version` that the shell has equal those of version 0."""
+        if version == self.version:
+            return self.is_zero
+        return version == 0 or self.copies.is_zero(version)
+
+    def stream_copy(self, version: int) -> LatticeIndices:
+        """Return an earlier version that the shell has, for one pass in order."""
+        if version == 0:
+            return np.broadcast_to(self._dtype.type(0), self._byte_count // self._dtype.itemsize)
+        return LatticeStream(self.copies.read_deflated(version), self._dtype, self._byte_count)
 
     def receive(self, part: Part, data: bytes) -> None:
         """Store the bytes at `part.offset`, and apply the difference if they complete it."""
@@ -161,10 +159,17 @@ class Shell:
         cause = f"the cluster was restored or its model replaced, undoing version {self.version}"
         self._observer.record_state_loss(self._file_name, cause)
         self.is_loaded = False
+        self.copies.discard_from(0)
         self._storage.delete(self._file_name)
         self.load()
 
+    def _list_copies(self) -> tuple[int, ...]:
+        # The shell's checksum proves the history of earlier versions only.
+        return tuple(version for version in self.copies.list_versions() if version < self.version)
+
     def _can_apply(self, from_version: int, to_version: int) -> bool:
+        if to_version < from_version:
+            return from_version == self.version and self.copies.is_missing(to_version)
         return to_version > self.version and from_version in (0, self.version)
 
     def _apply_difference(self, part: Part, difference: bytes) -> None:
@@ -172,9 +177,19 @@ class Shell:
         add_payload(lattice, difference)
         if (checksum := compute_shell_checksum(lattice)) != part.checksum:
             raise DecodeError(f"the shell's checksum is {checksum}, not {part.checksum}")
+        if part.to_version < part.from_version:
+            self.copies.store(part.to_version, lattice)
+            return
+        if self.copies.is_missing(self.version):
+            self._copy_lattice()
         self._save_version(part, difference, lattice)
         self.lattice[:], self._deflated_lattice = lattice, b""
         self.version, self.checksum, self.is_zero = part.to_version, checksum, not lattice.any()
+
+    def _copy_lattice(self) -> None:
+        # A difference from version 0 would not reveal a bit that has flipped in memory.
+        if compute_shell_checksum(self.lattice) == self.checksum:
+            self.copies.store(self.version, self.lattice)
 
     def _save_version(self, part: Part, difference: bytes, lattice: Lattice) -> None:
         log_sizes, self._log_sizes = self._log_sizes, None
@@ -185,7 +200,7 @@ class Shell:
             or sum(log_sizes) + len(difference) > _MAXIMUM_LOG_SHARE * lattice.nbytes
         ):
             record = _SnapshotRecord(part.to_version, is_deflated=True)
-            write_state(self._storage, self._file_name, record, [_deflate_lattice(lattice)])
+            write_state(self._storage, self._file_name, record, [deflate_lattice(lattice)])
             self._log_sizes = []
         else:
             entry = encode_record(_LogEntry(part.to_version, difference))
@@ -225,8 +240,3 @@ class Shell:
             self.version = entry.version
             log_sizes.append(len(entry.difference))
         return log_sizes
-
-
-def _deflate_lattice(lattice: Lattice) -> bytes:
-    compressor = zlib.compressobj(strategy=zlib.Z_RLE)
-    return compressor.compress(lattice.data) + compressor.flush()

@@ -1,11 +1,13 @@
 """The built-in forecaster on one device's recorded telemetry."""
 
 from collections.abc import Callable
-from functools import cache, partial
+from functools import cache, cached_property, partial
 
 import numpy as np
 
 from sparsefed.access_point.heap import compute_row_limit
+from sparsefed.access_point.paired_scorer import PairedScorer
+from sparsefed.access_point.width.decision import WidthPolicy
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.forecasting.forecaster import Forecaster, ModelSlice
@@ -15,6 +17,7 @@ from sparsefed.protocol.tiers import TIERS
 from sparsefed.simulation.devices.agent_replay import AgentReplay, Outputs, get_surges, store_surges
 from sparsefed.simulation.devices.cached_history import CachedHistory, FitCache
 from sparsefed.simulation.devices.cleaned_views import CleanedViews
+from sparsefed.simulation.evaluation.congestion import compute_capacity
 from sparsefed.simulation.evaluation.device_evaluation import DevicePredictor
 from sparsefed.simulation.scenario.definition import Scenario
 from sparsefed.telemetry.measurements import Telemetry, apply_log_scale
@@ -33,7 +36,8 @@ class BuiltInModel:
     ) -> None:
         config = ForecasterConfig.from_manifest(manifest)
         self._has_coordinator = scenario.training.preset != "local"
-        self._manifest = manifest
+        self._manifest, self._config, self._section = manifest, config, scenario.telemetry
+        self._training_row_count = training_row_count
         self._telemetry = telemetry.select_columns(config.columns)
         self._first_origin = max(training_row_count - config.horizon_steps, 0)
         row_limit = compute_row_limit(tier, len(config.columns))
@@ -58,6 +62,20 @@ class BuiltInModel:
         """End a contact, whose report and training have shared one fit."""
         if not self._keeps_fits:
             self._fit_cache.clear()
+
+    def create_scorer(self, get_row_count: Callable[[], int]) -> PairedScorer:
+        return PairedScorer(
+            self._config,
+            self._forecaster,
+            lambda: self._views.get_device_history(get_row_count()),
+            self.width_policy,
+        )
+
+    @cached_property
+    def width_policy(self) -> WidthPolicy | None:
+        target = self._telemetry.values[: self._training_row_count, 0]
+        capacity = compute_capacity(target, self._section.capacity_quantile)
+        return None if capacity is None else WidthPolicy(capacity)
 
     def get_scored_telemetry(self) -> Telemetry:
         """Return the rows that forecasts are scored on, with the target first."""

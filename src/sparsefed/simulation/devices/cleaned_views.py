@@ -62,6 +62,11 @@ class CleanedViews:
             self._history_row_count, self._history = row_count, clean_telemetry(rows).telemetry
         return self._history
 
+    def get_device_history(self, row_count: int) -> History:
+        """Return `get_history` with the limits of the device's fits."""
+        rows = self.get_history(row_count)
+        return History(rows, self._row_limit, rows.values[:, 0], self._capacity)
+
     def get_scored_telemetry(self) -> Telemetry:
         """Return all rows, without the faults that a device has named when it scores each one.
 

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from sparsefed.access_point.surge_counter import SurgeCounter
 from sparsefed.audit.history import HistoryWriter
 from sparsefed.budget.plan import Plan
+from sparsefed.device.serving.comparison import Scorer
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.features import Rows
 from sparsefed.forecasting.forecaster import Forecaster, ModelSlice
@@ -132,6 +133,11 @@ class SimulatedDevice(ABC):
     def _create_forecaster(self, get_time: Callable[[], float]) -> Forecaster | OwnModel:
         return self._model.create_trainer(lambda: self._count_readable_rows(get_time()))
 
+    def _create_scorer(self, get_time: Callable[[], float]) -> Scorer | None:
+        if isinstance(model := self._model, OwnModel):
+            return model.create_scorer(get_time() + self.profile.clock_skew_seconds)
+        return model.create_scorer(lambda: self._count_arrived_rows(get_time()))
+
     def _create_surge_reporter(self, get_time: Callable[[], float]) -> SurgeReporter | None:
         scenario, manifest = self._context.setup.scenario, self._context.setup.manifest
         stride = math.ceil(scenario.fleet.device_count / REPORTING_DEVICE_COUNT)
@@ -151,9 +157,11 @@ class SimulatedDevice(ABC):
         return SurgeReporter(counter, get_telemetry, predict_surges)
 
     def _count_readable_rows(self, time: float) -> int:
+        has_full_history = self._context.setup.scenario.telemetry.full_history
+        return self._count_arrived_rows(math.inf if has_full_history else time)
+
+    def _count_arrived_rows(self, time: float) -> int:
         test_start_time = self._context.setup.telemetry.test_start_time
-        if self._context.setup.scenario.telemetry.full_history:
-            time = test_start_time
         return self.telemetry.count_rows_until(min(time, test_start_time))
 
     def _apply_clock_skew(self, telemetry: Telemetry) -> Telemetry:

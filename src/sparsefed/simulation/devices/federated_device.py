@@ -138,7 +138,11 @@ class FederatedDevice(SimulatedDevice):
         self._agent = agent_type(self._credential, manifest, self._storage, self._recorder)
         forecaster = self._create_forecaster(lambda: link.time)
         self._host = SimulatedHost(
-            link, self.profile.clock_skew_seconds, forecaster, self._surge_reporter
+            link,
+            self.profile.clock_skew_seconds,
+            forecaster,
+            self._surge_reporter,
+            lambda: self._create_scorer(lambda: link.time),
         )
         transport = Transport(
             self._credential.addresses,

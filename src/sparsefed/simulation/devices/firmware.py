@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from sparsefed.device.agent import Agent
 from sparsefed.device.host import Host
+from sparsefed.device.serving.comparison import Scorer
 from sparsefed.device.trainer import Trainer, set_input_noise
 from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.protocol.messages import Reply
@@ -92,7 +93,9 @@ class SimulatedHost(Host):
         skew_seconds: float,
         forecaster: Forecaster | OwnModel,
         surge_reporter: SurgeReporter | None,
+        create_scorer: Callable[[], Scorer | None],
     ) -> None:
+        self._create_scorer = create_scorer
         self._surge_reporter = surge_reporter
         self._link = link
         self._forecaster = forecaster
@@ -110,6 +113,9 @@ class SimulatedHost(Host):
 
     def get_surge_counts(self) -> SurgeCounts | None:
         return self._surge_reporter.get_counts() if self._surge_reporter else None
+
+    def create_scorer(self) -> Scorer | None:
+        return self._create_scorer()
 
     def record_surge_threshold(self, threshold: float | None) -> None:
         if self._surge_reporter:

@@ -4,9 +4,11 @@ from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 from numbers import Real
+from typing import Any
 
 import numpy as np
 
+from sparsefed.device.serving.comparison import TrainerScorer
 from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.forecasting.forecaster import ModelSlice
 from sparsefed.model.manifest import Manifest
@@ -78,6 +80,16 @@ class OwnModel:
 
     def measure_regression_ratio(self, weights: Floats, shell_count: int) -> float | None:
         return self._measure_ratio("measure_regression_ratio", weights, shell_count)
+
+    def create_scorer(self, start_time: float) -> TrainerScorer | None:
+        if not (method := getattr(self._model, "measure_squared_errors", None)):
+            return None
+
+        def measure_squared_errors(*arguments: object) -> Any:
+            self._row_count = self._get_row_count()
+            return call_model("measure_squared_errors", method, *arguments)
+
+        return TrainerScorer(measure_squared_errors, start_time)
 
     def create_predictor(self, model: ModelSlice | None, row_count: int) -> DevicePredictor:
         """Return the outputs of `model` on a device that has the first `row_count` rows."""

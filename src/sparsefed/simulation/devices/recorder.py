@@ -69,6 +69,11 @@ class DeviceRecorder(Observer):
     ) -> None:
         self._history.record_activation(self._number, version, lattice)
 
+    def record_serving(
+        self, number: int, version: int, shell_count: int, lattice: NDArray[np.signedinteger]
+    ) -> None:
+        self._history.record_serving(self._number, self._link.time, number, version, lattice)
+
     def record_saved_change(self, updates: UpdateStore) -> None:
         """Record the last local change as produced mass, if its update reached the storage."""
         unsaved_change, self._unsaved_change = self._unsaved_change, None

@@ -1,0 +1,1 @@
+"""The weights that forecast, and their comparison with a candidate."""

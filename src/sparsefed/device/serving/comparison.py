@@ -1,0 +1,115 @@
+"""Scores a candidate and the assigned version on the same rows, for a rollout's evidence."""
+
+import math
+from collections.abc import Callable
+from functools import partial
+from typing import NamedTuple, Protocol
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from sparsefed.device.local_model import LocalModel
+from sparsefed.protocol.messages import MAXIMUM_ERROR_PERCENT
+from sparsefed.protocol.serving import MINIMUM_COMPARED_ROW_COUNT, Comparison, ServingAssignment
+
+WeightsLoader = Callable[[], NDArray[np.float32]]
+"""Returns a new array. The smallest tier has room for only one at a time."""
+
+
+class PairedSums(NamedTuple):
+    """The counts are those of `Comparison`."""
+
+    row_count: int = 0
+    squared_error: float = 0.0
+    candidate_squared_error: float = 0.0
+    added_congested_rows: int = 0
+    removed_congested_rows: int = 0
+    added_false_alarms: int = 0
+    removed_false_alarms: int = 0
+
+
+class Scorer(Protocol):
+    def score_pair(
+        self, load_weights: WeightsLoader, load_candidate: WeightsLoader, shell_count: int
+    ) -> PairedSums:
+        """Return the sums over the rows that have arrived since this object was created."""
+
+
+class TrainerScorer:
+    """Scores with the trainer's optional `measure_squared_errors`."""
+
+    def __init__(
+        self,
+        measure_squared_errors: Callable[[NDArray[np.float32], int, float], ArrayLike],
+        start_time: float,
+    ) -> None:
+        self._measure_squared_errors, self._start_time = measure_squared_errors, start_time
+
+    def score_pair(
+        self, load_weights: WeightsLoader, load_candidate: WeightsLoader, shell_count: int
+    ) -> PairedSums:
+        errors, candidate_errors = (
+            np.array(self._measure_squared_errors(load(), shell_count, self._start_time), float)
+            for load in (load_weights, load_candidate)
+        )
+        if errors.ndim != 1 or candidate_errors.ndim != 1:
+            raise ValueError(
+                "measure_squared_errors must return one value for each row, not the shape "
+                f"{errors.shape}"
+            )
+        row_count = min(len(errors), len(candidate_errors))  # A row can arrive between the calls.
+        errors, candidate_errors = errors[:row_count], candidate_errors[:row_count]
+        # Where both are NaN, the outcome is missing. Where one is, those weights have diverged.
+        is_known = ~(np.isnan(errors) & np.isnan(candidate_errors))
+        return PairedSums(
+            int(is_known.sum()),
+            float(errors[is_known].sum()),
+            float(candidate_errors[is_known].sum()),
+        )
+
+
+class CandidateComparison:
+    """Starts a scorer for each pair of versions. A reboot starts it again."""
+
+    def __init__(self, head: LocalModel, create_scorer: Callable[[], Scorer | None]) -> None:
+        self._head, self._create_scorer = head, create_scorer
+        self._versions: tuple[int, int] | None = None
+        self._scorer: Scorer | None = None
+        self._has_failed = False
+
+    def follow_assignment(self, assignment: ServingAssignment | None) -> None:
+        versions = None
+        if assignment and assignment.scores_candidate and assignment.candidate_version is not None:
+            versions = assignment.version, assignment.candidate_version
+        if versions != self._versions:
+            self._versions, self._scorer = versions, self._create_scorer() if versions else None
+
+    def compare_versions(self) -> Comparison | None:
+        """Return None until both versions are held, and have been scored on enough rows."""
+        # An error of the scorer ends the contact. The next one must be able to get an abort.
+        has_failed, self._has_failed = self._has_failed, False
+        if has_failed or not (self._versions and self._scorer and self._head.is_usable):
+            return None
+        head, (version, candidate_version) = self._head, self._versions
+        shell_count = min(head.count_shells(version), head.shell_count)
+        if not 0 < shell_count <= head.count_shells(candidate_version):
+            return None
+        loaders = (partial(head.get_weights, each, shell_count) for each in self._versions)
+        self._has_failed = True
+        sums = self._scorer.score_pair(next(loaders), next(loaders), shell_count)
+        self._has_failed = False
+        percent = _compute_error_percent(sums.squared_error, sums.candidate_squared_error)
+        if sums.row_count < MINIMUM_COMPARED_ROW_COUNT or percent is None:
+            return None
+        return Comparison(version, candidate_version, sums.row_count, percent, *sums[3:])
+
+
+def _compute_error_percent(squared_error: float, candidate_squared_error: float) -> int | None:
+    if not math.isfinite(candidate_squared_error):
+        return MAXIMUM_ERROR_PERCENT if math.isfinite(squared_error) else None
+    if not math.isfinite(squared_error):
+        return 0
+    if squared_error <= 0 or candidate_squared_error < 0:
+        return None
+    ratio = math.sqrt(candidate_squared_error / squared_error)
+    return round(min(100 * ratio, MAXIMUM_ERROR_PERCENT))
