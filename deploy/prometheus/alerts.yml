@@ -38,6 +38,12 @@ groups:
         annotations:
           summary: "In the {{ $labels.tier }} MB tier, the model's error exceeds persistence's. {{ $labels.advice }}"
 
+      - alert: SparsefedRolloutAborted
+        expr: max by (job, advice) (sparsefed_condition{alert="SparsefedRolloutAborted"})
+        labels: {severity: warning}
+        annotations:
+          summary: "Devices have found a candidate version worse than the one in use. {{ $labels.advice }}"
+
       - alert: SparsefedDevicesQuarantined
         expr: max by (job, advice) (sparsefed_condition{alert="SparsefedDevicesQuarantined"})
         for: 15m

@@ -65,7 +65,7 @@ class Device(Host):
         view = dataclasses.replace(self.view, clock=replace(self.view.clock, day=day))
         message = CheckIn(0, None, number, day, 0, 0, (ShellProgress(0),))
         context, record = RequestContext(MANIFEST, view, self.time), advance_day(self.record, day)
-        reply, record, _ = await decide_check_in(context, record, message, None)
+        reply, record, _ = await decide_check_in(context, 0, record, message, None)
         self.record = record.replace_progress(selected_version=None)
         if not self.knows_spread:
             reply = dataclasses.replace(reply, boot_spread_seconds=0)

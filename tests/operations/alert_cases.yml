@@ -24,6 +24,7 @@ tests:
       - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedNoNewVersion"}', values: 1x480}
       - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedModelWorseThanRegression"}', values: 1x480}
       - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedModelWorseThanPersistence", tier="128"}', values: 1x480}
+      - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedRolloutAborted"}', values: 1x480}
       - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedDevicesQuarantined"}', values: 1x480}
       - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedDevicesSilent"}', values: 1x480}
       - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedBackupNeeded"}', values: 1x480}
@@ -47,6 +48,7 @@ tests:
           - {labels: '{alertname="SparsefedNoNewVersion"}', value: 1}
           - {labels: '{alertname="SparsefedModelWorseThanPersistence"}', value: 1}
           - {labels: '{alertname="SparsefedModelWorseThanRegression"}', value: 1}
+          - {labels: '{alertname="SparsefedRolloutAborted"}', value: 1}
           - {labels: '{alertname="SparsefedDevicesQuarantined"}', value: 1}
           - {labels: '{alertname="SparsefedDevicesSilent"}', value: 1}
           - {labels: '{alertname="SparsefedSecretReused"}', value: 1}

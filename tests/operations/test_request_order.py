@@ -113,6 +113,52 @@ def create_rollback_case(cluster):
     )
 
 
+@register_case("PATCH /v1/tags")
+def create_tag_case(cluster):
+    return (
+        lambda client: client.set_tag("stable", 0),
+        lambda client: client.set_tag("stable", None),
+        lambda client: not client.get_rollouts().tags,
+    )
+
+
+@register_case("PATCH /v1/pins")
+def create_pin_case(cluster):
+    return (
+        lambda client: client.set_pin("Lima", 0),
+        lambda client: client.set_pin("Lima", None),
+        lambda client: not client.get_rollouts().pins,
+    )
+
+
+@register_case("PUT /v1/rollouts/gate")
+def create_gate_case(cluster):
+    return (
+        lambda client: client.set_gate("on"),
+        lambda client: client.set_gate("off"),
+        lambda client: client.get_rollouts().gate == "off",
+    )
+
+
+@register_case("POST /v1/rollouts")
+def create_rollout_case(cluster):
+    return (
+        lambda client: client.start_rollout(0, [1, 100]),
+        lambda client: client.start_rollout(0, [100]),
+        lambda client: client.get_rollouts().running is None,
+    )
+
+
+@register_case("PUT /v1/rollouts/decision")
+def create_rollout_decision_case(cluster):
+    cluster.client.start_rollout(0)
+    return (
+        lambda client: client.finish_rollout(is_promoted=True),
+        lambda client: client.finish_rollout(is_promoted=False),
+        lambda client: client.get_rollouts().history[-1].outcome == "aborted",
+    )
+
+
 @register_case("POST /v1/devices/enroll")
 def create_enrollment_case(cluster):
     name = enroll_device(cluster.client)

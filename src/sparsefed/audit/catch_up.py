@@ -50,7 +50,8 @@ def check_catch_up(
     versions = dict(enumerate(check_in.shell_versions))
     for part in reply.parts:
         if part.offset + part.length == part.size:
-            versions[part.shell] = part.to_version
+            # A backward part yields a copy, and does not move the shell.
+            versions[part.shell] = max(part.to_version, versions.get(part.shell, 0))
     subject = f"device {check_in.device_number} at shell versions {check_in.shell_versions}"
     if any(versions.get(s) != reply.head_version for s in range(reply.assigned_shell_count)):
         yield Violation(

@@ -281,6 +281,7 @@ class ReplayContact:
                 fingerprint=compute_fingerprint(device.identity),
                 error_percent=_REPORTED_ERROR_PERCENT,
                 regression_percent=_REPORTED_ERROR_PERCENT,
+                cannot_compare=True,
                 agent_version=VERSION_CODE,
             )
         reply = await self._send_request(message)

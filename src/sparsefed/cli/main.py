@@ -23,6 +23,8 @@ OPERATOR_COMMANDS = {
     "pause": "Stop training. Devices keep forecasting.",
     "resume": "Continue training after a pause.",
     "rollback": "Publish an earlier version's weights as a new version.",
+    "tag": "Name a version, and retain it until the tag is deleted.",
+    "rollout": "Try a version on a share of the devices, or show what the gate has decided.",
     "replace-model": "Move the running fleet to another model.",
     "export": "Write a version and width as a safetensors file.",
     "backup": "Write a consistent backup of a running cluster to one file.",

@@ -2,6 +2,7 @@
 
 import argparse
 import os
+import re
 from collections.abc import Callable
 from pathlib import Path
 
@@ -40,6 +41,11 @@ class StoreOnceAction(argparse.Action):
 def format_option(name: str) -> str:
     """Return the option that sets the argument `name`."""
     return f"--{name.replace('_', '-')}"
+
+
+def parse_version(text: str) -> int | str:
+    """Return a version's number, or the name of its tag."""
+    return int(text) if re.fullmatch(r"[+-]?[0-9]+", text) else text
 
 
 def add_config_argument(parser: argparse.ArgumentParser, is_required: bool = True) -> None:

@@ -13,6 +13,7 @@ from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.cluster.config.site_budget_file import save_site_budgets
 from sparsefed.errors import InputError
 from sparsefed.operations.changes.requests import update_site
+from sparsefed.operations.client import OperatorClient
 from sparsefed.protocol.privacy import SHARINGS
 
 _SITE_OPTIONS = ("training_hours", "time_zone", "paused", "sharing")
@@ -21,7 +22,9 @@ _SITE_OPTIONS = ("training_hours", "time_zone", "paused", "sharing")
 def add_site_arguments(parser: argparse.ArgumentParser) -> None:
     group = parser.add_argument_group("one site", argument_default=argparse.SUPPRESS)
     group.add_argument(
-        "--site", default=None, help="apply --daily-bytes, --widening and these to one site"
+        "--site",
+        default=None,
+        help="apply --daily-bytes, --widening, --pin-version and these to one site",
     )
     group.add_argument(
         "--training-hours", metavar="HH:MM-HH:MM|auto", help="local time; auto: at any time"
@@ -72,6 +75,11 @@ def record_site_budgets(arguments: argparse.Namespace, sites: Mapping[str, SiteS
             print(f"{config.directory} lacks the sites' budgets: {error}", file=sys.stderr)
 
 
+def change_pin(client: OperatorClient, arguments: argparse.Namespace) -> None:
+    if (version := arguments.pin_version) is not None:
+        client.set_pin(arguments.site, None if version == "auto" else version)
+
+
 def configure_site(arguments: argparse.Namespace, setting_changes: dict[str, object]) -> None:
     if arguments.site is None:
         raise InputError(
@@ -79,7 +87,10 @@ def configure_site(arguments: argparse.Namespace, setting_changes: dict[str, obj
         )
     if names := setting_changes.keys() - {"daily_bytes", "widening"}:
         raise InputError(f"{format_option(min(names))} applies to the whole fleet, not to --site")
+    if arguments.gate:
+        raise InputError("--gate applies to the whole fleet, not to --site")
     with connect_operator(arguments) as client:
+        change_pin(client, arguments)
         if changes := setting_changes | get_site_changes(arguments):
             update_site(client, arguments.site, **changes)
         status, fleet = client.get_status(), client.get_fleet(arguments.site, limit_sites=True)
@@ -95,5 +106,7 @@ def configure_site(arguments: argparse.Namespace, setting_changes: dict[str, obj
     print(f"paused = {str(site.paused).lower()}")
     if site.sharing:
         print(f"sharing = {site.sharing}")
+    if arguments.site in status.rollouts.pins:
+        print(f"pin_version = {status.rollouts.pins[arguments.site]}")
     if site.widening:
         print(f"widening = {site.widening}")

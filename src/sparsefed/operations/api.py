@@ -26,6 +26,7 @@ from sparsefed.operations.fleet import FleetMonitor
 from sparsefed.operations.handlers import OperatorHandlers
 from sparsefed.operations.metrics import MetricsExporter
 from sparsefed.operations.node import NodeInterface
+from sparsefed.operations.rollouts.routes import RolloutRoutes
 from sparsefed.storage.blobs import BlobUnavailableError
 from sparsefed.storage.metadata import MetadataUnavailableError
 
@@ -74,6 +75,7 @@ def create_operator_application(
             *OperatorHandlers(context, node, fleet).list_routes(),
             *AccessRoutes(context).list_routes(),
             *BackupRoutes(context, node).list_routes(),
+            *RolloutRoutes(context).list_routes(),
             *list_change_routes(context, node),
         ]
     )

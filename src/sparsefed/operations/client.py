@@ -19,7 +19,11 @@ from sparsefed.coordinator.devices.totals.activity import DeviceState
 from sparsefed.coordinator.devices.totals.summary import FleetSummary
 from sparsefed.coordinator.fleet.records import Window
 from sparsefed.coordinator.models.records import Epoch, VersionQuality, VersionRecord
+from sparsefed.coordinator.rollouts.changes import resolve_version
+from sparsefed.coordinator.rollouts.decision import DEFAULT_STEP_SECONDS
+from sparsefed.coordinator.rollouts.records import Gate
 from sparsefed.coordinator.state.records import Control
+from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
 from sparsefed.operations.cluster_status import ClusterStatus
 from sparsefed.operations.connection import (
@@ -40,6 +44,8 @@ from sparsefed.operations.enrollment import (
     interleave_sites,
 )
 from sparsefed.operations.messages import RollbackRequest, StagedUpdateStatus
+from sparsefed.operations.rollouts import messages as rollout_messages
+from sparsefed.operations.rollouts.messages import RolloutStatus
 from sparsefed.protocol.credentials import Credential, compute_location_digest
 from sparsefed.protocol.privacy import Sharing
 
@@ -157,13 +163,55 @@ class OperatorClient:
         """Change fields of `Settings`, and return the settings and the plan now in force."""
         return self.request("PATCH", "/v1/settings", changes, Control)
 
-    def rollback(self, version: int, force: bool = False) -> int:
+    def rollback(self, version: int | str, force: bool = False) -> int:
         """Publish the weights of `version` again, and return the new version.
 
         Staged updates are committed first. `force` allows that below quorum.
         """
         body = RollbackRequest(version, self.get_status().version, force)
         return self.request("POST", "/v1/rollback", body, int, _LONG_TIMEOUT_SECONDS)
+
+    def get_rollouts(self) -> RolloutStatus:
+        return self.request("GET", rollout_messages.ROLLOUTS_PATH, None, RolloutStatus)
+
+    def resolve_version(self, version: int | str) -> int:
+        """Return the number of a version or of a tag's version."""
+        is_tag = isinstance(version, str)
+        return resolve_version(self.get_rollouts().tags if is_tag else {}, version)
+
+    def set_tag(self, name: str, version: int | str | None) -> RolloutStatus:
+        """Retain `version` under `name`. None deletes the tag."""
+        body = rollout_messages.TagRequest(name, version)
+        return self._change_rollouts("PATCH", rollout_messages.TAGS_PATH, body)
+
+    def set_pin(self, site: str | None, version: int | str | None) -> RolloutStatus:
+        """Make `site`, or all sites without a pin, forecast with `version`. None unpins."""
+        body = rollout_messages.PinRequest(site, version)
+        return self._change_rollouts("PATCH", rollout_messages.PINS_PATH, body)
+
+    def set_gate(self, gate: Gate) -> RolloutStatus:
+        body = rollout_messages.GateRequest(gate)
+        return self._change_rollouts("PUT", rollout_messages.GATE_PATH, body)
+
+    def start_rollout(
+        self,
+        version: int | str,
+        steps: Sequence[float] = rollout_messages.DEFAULT_STEPS,
+        step_seconds: float = DEFAULT_STEP_SECONDS,
+    ) -> RolloutStatus:
+        """`steps` are the percentages of the devices that use `version`. A shadow has only 0."""
+        count = self.get_rollouts().started_count
+        body = rollout_messages.StartRequest(version, count, tuple(steps), step_seconds)
+        return self._change_rollouts("POST", rollout_messages.ROLLOUTS_PATH, body)
+
+    def finish_rollout(self, is_promoted: bool) -> RolloutStatus:
+        """Promote or abort the running rollout."""
+        if (rollout := self.get_rollouts().running) is None:
+            raise InputError("no rollout is running; 'sparsefed rollout status' shows the last one")
+        body = rollout_messages.DecisionRequest(
+            rollout.number, "promoted" if is_promoted else "aborted"
+        )
+        return self._change_rollouts("PUT", rollout_messages.DECISION_PATH, body)
 
     def enroll_devices(
         self,
@@ -317,6 +365,9 @@ class OperatorClient:
             "POST", path, body, _TIMEOUT_SECONDS, self._list_addresses, jitter_seconds
         )
         return msgspec.json.decode(response, type=Window)
+
+    def _change_rollouts(self, method: str, path: str, body: object) -> RolloutStatus:
+        return self.request(method, path, body, RolloutStatus, _LONG_TIMEOUT_SECONDS)
 
     def _change_devices(self, change_path: str, device_ids: Iterable[str]) -> None:
         """Change all of `device_ids`, or none if one is unknown."""

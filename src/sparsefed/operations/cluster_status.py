@@ -12,6 +12,7 @@ from sparsefed.coordinator.state.view import read_view_with
 from sparsefed.operations.backup.freshness import read_backup_state
 from sparsefed.operations.node import NodeInterface, NodeStatus
 from sparsefed.operations.quality import count_zero_versions, get_last_good_version
+from sparsefed.operations.rollouts.messages import RolloutStatus, describe_rollouts
 
 _RECENT_VERSION_COUNT = 8
 
@@ -62,6 +63,7 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     backup_due_time: float | None = None
     zero_version_count: int = 0
     """The number of recent versions, if every update in them had only zeros. Otherwise 0."""
+    rollouts: RolloutStatus = RolloutStatus()
 
     @property
     def is_merge_late(self) -> bool:
@@ -140,5 +142,6 @@ async def read_cluster_status(context: CoordinatorContext, node: NodeInterface) 
         zero_version_count=count_zero_versions(
             context.manifest, [record for record in versions if record.version >= recent_version]
         ),
+        rollouts=describe_rollouts(view),
         last_good_version=get_last_good_version(health, head) if health else None,
     )

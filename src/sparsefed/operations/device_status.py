@@ -69,6 +69,8 @@ class DeviceStatus(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     """The excess of its wire meter over the budget, today or on its previous day of contact."""
     used_share: float = 0.0
     """The larger of `charged_bytes` and `metered_bytes`, divided by `daily_bytes`."""
+    serving_version: int | None = None
+    """The version that forecast at its last check-in, unless that was the one that it trains."""
 
 
 class DevicePage(msgspec.Struct, frozen=True):
@@ -107,6 +109,7 @@ def describe_device(device: StoredDevice, classifier: DeviceClassifier) -> Devic
         state=result.state,
         activity=result.activity,
         diagnosis=diagnosis,
+        serving_version=report.version if (report := record.progress.serving_report) else None,
         version=get_held_version(record, contact) if contact else None,
         shell_count=contact.shell_count if contact else None,
         head_version=view.head.version,

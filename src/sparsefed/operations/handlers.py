@@ -22,6 +22,7 @@ from sparsefed.coordinator.downloads.differences import DifferenceStore
 from sparsefed.coordinator.gateway.quarantine import end_quarantine, start_quarantine
 from sparsefed.coordinator.models.version_archive import read_version_history
 from sparsefed.coordinator.models.versions import check_version_is_retained
+from sparsefed.coordinator.rollouts.changes import resolve_version
 from sparsefed.coordinator.state.cluster_secrets import SECRETS_QUERY
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import change_settings, roll_back
@@ -146,12 +147,14 @@ class OperatorHandlers:
 
     async def roll_back(self, request: web.Request) -> web.Response:
         body = await read_json_body(request, RollbackRequest)
-        _logger.info("rollback_requested", version=body.target_version, caller=request.remote)
-        assignments = {"model": ("rollback", body.target_version)}
+        tags = (await read_view(self._context)).rollouts.tags
+        target = resolve_version(tags, body.target_version)
+        _logger.info("rollback_requested", version=target, caller=request.remote)
+        assignments = {"model": ("rollback", target)}
         async with guard_change(request, self._context.metadata, assignments) as guard:
             version = await roll_back(
                 self._context.replace_metadata(guard),
-                body.target_version,
+                target,
                 body.observed_version,
                 body.allow_below_quorum,
             )
@@ -276,7 +279,8 @@ class OperatorHandlers:
         version = int(request.match_info["version"])
         buffer = io.BytesIO()
         async with self._lattice_lock:
-            check_version_is_retained((await read_view(self._context)).head, version)
+            view = await read_view(self._context)
+            check_version_is_retained(view.head, version, view.rollouts.saved)
             np.save(buffer, await DifferenceStore(self._context).read_lattice(version))
         return web.Response(body=buffer.getvalue())
 

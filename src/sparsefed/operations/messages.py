@@ -8,11 +8,12 @@ from sparsefed.operations.enrollment import BATCH_SIZE
 
 DeviceIds = Annotated[list[str], msgspec.Meta(min_length=1, max_length=BATCH_SIZE)]
 Index = Annotated[int, msgspec.Meta(ge=0, lt=10**10)]
+VersionOrTag = int | str
 DeviceNumbers = Annotated[list[int], msgspec.Meta(max_length=BATCH_SIZE)]
 
 
 class RollbackRequest(msgspec.Struct, frozen=True):
-    target_version: int
+    target_version: VersionOrTag
     observed_version: Index
     """The newest version before the first attempt, so that a retry finds that attempt's result."""
     allow_below_quorum: bool = False

@@ -25,6 +25,7 @@ from sparsefed.operations.fleet import FleetMonitor
 from sparsefed.operations.health.activities import Severity
 from sparsefed.operations.health.findings import Finding, list_findings
 from sparsefed.operations.node import NodeInterface
+from sparsefed.operations.rollouts.messages import RolloutStatus
 from sparsefed.storage.metadata import MetadataUnavailableError
 
 _PREFIX = "sparsefed_"
@@ -111,6 +112,7 @@ class MetricsExporter:
         metrics = [
             *_create_health_metrics(list_findings(status, fleet)),
             *_create_round_metrics(status),
+            *_create_rollout_metrics(status.rollouts),
             *_create_gauges(_NODE_GAUGES, "node", {node.name: node for node in status.nodes}),
         ]
         return [*metrics, *_create_fleet_metrics(fleet)] if fleet else metrics
@@ -148,6 +150,41 @@ def _create_round_metrics(status: ClusterStatus) -> Iterator[Metric]:
     yield CounterMetricFamily(
         _PREFIX + "aborted_rounds", "Rounds that ended without quorum.", status.aborted_count
     )
+
+
+def _create_rollout_metrics(status: RolloutStatus) -> Iterator[Metric]:
+    rollout, serving = status.running, status.serving_version
+    gauges = [
+        (
+            "serving_version",
+            "The version that forecasts, except at pinned sites.",
+            status.head_version if serving is None else serving,
+        ),
+        ("gate_on", "Whether the leader offers candidates.", status.gate_obstacle is None),
+        (
+            "candidate_version",
+            "The running rollout's version, or 0.",
+            rollout.candidate_version if rollout else 0,
+        ),
+        (
+            "rollout_step_percent",
+            "The share of the devices that use the candidate.",
+            rollout.percent if rollout else 0,
+        ),
+    ]
+    yield from (_create_gauge(*gauge) for gauge in gauges)
+    estimates = rollout.evidence.estimates if rollout else ()
+    yield _create_gauge_family(
+        "rollout_excess_percent",
+        "The candidate's excess over the serving version: in percent of its error, or of the rows.",
+        {(item.metric, item.tier or "all"): item.mean for item in estimates},
+        "metric",
+        "tier",
+    )
+    family = CounterMetricFamily(_PREFIX + "rollouts", "Decided rollouts.", labels=["outcome"])
+    family.add_metric(["promoted"], status.promoted_count)
+    family.add_metric(["aborted"], status.aborted_count)
+    yield family
 
 
 def _create_health_metrics(findings: list[Finding]) -> Iterator[Metric]:

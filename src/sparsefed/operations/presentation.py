@@ -10,9 +10,11 @@ from rich.filesize import decimal as format_bytes
 from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS, SiteSettings
 from sparsefed.coordinator.devices.totals.activity import DeviceState
 from sparsefed.coordinator.devices.totals.summary import FleetSummary, GroupSummary
+from sparsefed.coordinator.rollouts.records import FLEET_PIN
 from sparsefed.operations.cluster_status import ClusterStatus
 from sparsefed.operations.device_status import DeviceStatus
 from sparsefed.operations.node import NodeStatus
+from sparsefed.operations.rollouts.messages import RolloutStatus
 
 MISSING = "-"
 
@@ -75,6 +77,19 @@ def describe_model_health(status: ClusterStatus) -> str:
     return f"no alert; the last version confirmed as good is {status.last_good_version}"
 
 
+def describe_serving(status: RolloutStatus) -> str:
+    if status.serving_version is None:
+        text = "the head" + (f", because {status.gate_obstacle}" if status.gate_obstacle else "")
+    else:
+        text = f"version {status.serving_version}"
+    if rollout := status.running:
+        share = f"on {rollout.percent:g}% of the devices" if rollout.percent else "in shadow"
+        text += f"; candidate {rollout.candidate_version} {share}"
+    if FLEET_PIN in status.pins:
+        return f"version {status.pins[FLEET_PIN]}, which is pinned; without pins: {text}"
+    return text + (f"; {format_count(len(status.pins), 'site')} pinned" if status.pins else "")
+
+
 def list_round_fields(status: ClusterStatus) -> Fields:
     plan, count = status.plan, status.participant_count
     participants = f", planned for the {count:,} devices that take part" if count else ""
@@ -83,6 +98,7 @@ def list_round_fields(status: ClusterStatus) -> Fields:
         "Time": format_time(status.time) + (" (simulated)" if status.is_simulated else ""),
         "Training": status.phase,
         "Version": f"{status.version} (retained from {status.oldest_version})",
+        "Serving": describe_serving(status.rollouts),
         "Published": format_time(status.version_time, status.time),
         "Updates": f"{status.staged_update_count:,} acknowledged, quorum {plan.quorum:,}",
         "Deadline": format_time(status.deadline, status.time),
@@ -112,7 +128,7 @@ def list_privacy_fields(status: ClusterStatus, fleet: FleetSummary | None) -> Fi
 
 def list_device_fields(device: DeviceStatus) -> Fields:
     version = verdict = quarantine = MISSING
-    error_age = ""
+    error_age, serving = "", device.serving_version
     if device.error_version is not None:
         age = format_count(device.head_version - device.error_version, "version")
         error_age = f" (measured on version {device.error_version}, {age} ago)"
@@ -137,6 +153,7 @@ def list_device_fields(device: DeviceStatus) -> Fields:
         "Diagnosis": device.diagnosis,
         "Software": device.agent_version or MISSING,
         "Version": version,
+        "Serving": "the same" if serving is None else f"version {serving}, at its last check-in",
         "Error ratio": format_number(device.error_percent and device.error_percent / 100)
         + error_age,
         "Vs regression": format_number(

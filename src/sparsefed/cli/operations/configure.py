@@ -3,14 +3,22 @@
 import argparse
 import sys
 from collections.abc import Callable
+from typing import get_args
 
 from sparsefed.cli.options import (
     SETTING_OPTIONS,
     add_config_argument,
     connect_operator,
     format_option,
+    parse_version,
 )
-from sparsefed.cli.site_options import add_site_arguments, configure_site, get_site_changes
+from sparsefed.cli.site_options import (
+    add_site_arguments,
+    change_pin,
+    configure_site,
+    get_site_changes,
+)
+from sparsefed.coordinator.rollouts.records import FLEET_PIN, Gate
 from sparsefed.protocol.widening import DEFAULT_WIDENING, WIDENINGS
 
 _AUTOMATIC = "auto"
@@ -25,6 +33,18 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         choices=[*WIDENINGS, _AUTOMATIC],
         help="when devices with --capacity widen their link, in the fleet or at --site "
         f"(default: {DEFAULT_WIDENING})",
+    )
+    parser.add_argument(
+        "--pin-version",
+        type=parse_version,
+        metavar=f"VERSION|{_AUTOMATIC}",
+        help="the version or tag that forecasts at --site, or at all sites without a pin",
+    )
+    parser.add_argument(
+        "--gate",
+        choices=get_args(Gate),
+        help="whether devices compare a new version before they forecast with it (default: auto, "
+        "which is on in a large enough fleet)",
     )
     add_site_arguments(parser)
 
@@ -63,6 +83,8 @@ def run_command(arguments: argparse.Namespace) -> int:
         return 0
     with connect_operator(arguments) as client:
         state = client.update_settings(**changes) if changes else client.get_status()
+        change_pin(client, arguments)
+        rollouts = client.set_gate(arguments.gate) if arguments.gate else client.get_rollouts()
     for name, (parse_number, _) in SETTING_OPTIONS.items():
         source = _AUTOMATIC if getattr(state.settings, name) is None else "fixed"
         value = _format_value(getattr(state.plan, name), source, is_count=parse_number is int)
@@ -71,6 +93,10 @@ def run_command(arguments: argparse.Namespace) -> int:
         print(f"device_addresses = {', '.join(addresses)} (fixed)")
     if widening := state.settings.widening:
         print(f"widening = {widening} (fixed)")
+    if rollouts.gate != _AUTOMATIC:
+        print(f"gate = {rollouts.gate} (fixed)")
+    if FLEET_PIN in rollouts.pins:
+        print(f"pin_version = {rollouts.pins[FLEET_PIN]} (fixed)")
     device_count = sum(tier.device_count for tier in state.plan.tiers.values())
     if state.plan.quorum > device_count:
         print(f"No version can commit yet: {device_count} devices are enrolled.", file=sys.stderr)

@@ -8,7 +8,7 @@ import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
 
-from sparsefed.cli.options import add_config_argument, connect_operator
+from sparsefed.cli.options import add_config_argument, connect_operator, parse_version
 from sparsefed.errors import InputError
 from sparsefed.model.layout import unflatten_slice
 from sparsefed.model.manifest import Manifest
@@ -27,7 +27,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--output", type=Path, required=True, help="the .safetensors file, or - for standard output"
     )
-    parser.add_argument("--version", type=int, help="default: the newest")
+    parser.add_argument(
+        "--version", type=parse_version, help="a number or a tag; default: the newest"
+    )
     size = parser.add_mutually_exclusive_group()
     size.add_argument(
         "--width", type=float, help="one of the manifest's widths; default: the widest"
@@ -60,6 +62,7 @@ def _download_version(
 ) -> tuple[Manifest, int, NDArray[np.signedinteger[Any]], NDArray[np.float32] | None]:
     manifest = client.get_manifest()
     version = client.get_status().version if arguments.version is None else arguments.version
+    version = client.resolve_version(version)
     return manifest, version, client.download_lattice(version), client.get_initial_weights()
 
 

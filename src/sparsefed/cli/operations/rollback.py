@@ -2,12 +2,14 @@
 
 import argparse
 
-from sparsefed.cli.options import add_config_argument, connect_operator
+from sparsefed.cli.options import add_config_argument, connect_operator, parse_version
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_config_argument(parser)
-    parser.add_argument("version", type=int, help="the version whose weights are published again")
+    parser.add_argument(
+        "version", type=parse_version, help="the version or tag whose weights are published again"
+    )
     parser.add_argument(
         "--allow-below-quorum",
         action="store_true",
@@ -17,6 +19,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_command(arguments: argparse.Namespace) -> int:
     with connect_operator(arguments) as client:
-        new_version = client.rollback(arguments.version, arguments.allow_below_quorum)
-    print(f"Published version {new_version} with the weights of version {arguments.version}.")
+        version = client.resolve_version(arguments.version)
+        new_version = client.rollback(version, arguments.allow_below_quorum)
+    print(f"Published version {new_version} with the weights of version {version}.")
     return 0

@@ -7,9 +7,9 @@ from operator import attrgetter
 from typing import Any
 
 import msgspec
-from rich.cells import cell_len
 
 from sparsefed.cli.options import add_config_argument, connect_operator
+from sparsefed.cli.tables import format_fields, format_table
 from sparsefed.coordinator.devices.totals.activity import DeviceState
 from sparsefed.coordinator.devices.totals.summary import FleetSummary, GroupSummary
 from sparsefed.errors import InputError
@@ -75,18 +75,18 @@ def _describe_cluster(client: OperatorClient) -> tuple[object, str]:
     lines = [f"{item.severity.name}: {item.cause} {item.advice}" for item in findings]
     sections = [
         "\n".join([get_severity(findings).headline, *lines]),
-        _format_fields(
+        format_fields(
             presentation.list_round_fields(status) | presentation.list_privacy_fields(status, fleet)
         ),
         _format_totals(fleet, presentation.tabulate_tiers),
-        _format_table(presentation.tabulate_nodes(status)),
+        format_table(presentation.tabulate_nodes(status)),
     ]
     if fleet and fleet.agent_versions:
-        sections.append(_format_table(presentation.tabulate_agent_versions(fleet)))
+        sections.append(format_table(presentation.tabulate_agent_versions(fleet)))
     if status.sites:
-        sections.append(_format_table(presentation.tabulate_site_settings(status)))
+        sections.append(format_table(presentation.tabulate_site_settings(status)))
     if fleet and fleet.fault_counts:
-        sections.append(_format_table(presentation.tabulate_faults(fleet)))
+        sections.append(format_table(presentation.tabulate_faults(fleet)))
     return data, "\n\n".join(sections)
 
 
@@ -107,13 +107,13 @@ def _convert_group(group: GroupSummary) -> dict[str, Any]:
 
 def _describe_device(client: OperatorClient, device_id: str) -> tuple[object, str]:
     device = client.get_device(device_id)
-    return device, _format_fields(presentation.list_device_fields(device))
+    return device, format_fields(presentation.list_device_fields(device))
 
 
 def _list_silent_devices(client: OperatorClient) -> tuple[object, str]:
     states = [DeviceState.SILENT, DeviceState.NEVER_SEEN]
     devices = sorted(client.list_devices(states=states), key=_DEVICE_ORDER)
-    return devices, _format_table(presentation.tabulate_devices(devices))
+    return devices, format_table(presentation.tabulate_devices(devices))
 
 
 def _describe_site(client: OperatorClient, site: str) -> tuple[object, str]:
@@ -121,17 +121,17 @@ def _describe_site(client: OperatorClient, site: str) -> tuple[object, str]:
     fleet, status = client.get_fleet(site, limit_sites=True), client.get_status()
     if not devices and site not in status.sites:
         raise InputError(f"no device is enrolled at the site {site!r}")
-    text = _format_table(presentation.tabulate_devices(devices))
+    text = format_table(presentation.tabulate_devices(devices))
     group = (fleet.sites if fleet else {}).get(site, GroupSummary())
     has_reports = group.errors.report_count or group.surges.device_days
     if site in status.sites or group.has_outage or has_reports:
-        text += "\n\n" + _format_fields(presentation.list_site_fields(status, site, group))
+        text += "\n\n" + format_fields(presentation.list_site_fields(status, site, group))
     return devices, text
 
 
 def _list_quarantined_devices(client: OperatorClient) -> tuple[object, str]:
     devices = sorted(client.list_devices(states=[DeviceState.QUARANTINED]), key=_DEVICE_ORDER)
-    return devices, _format_table(presentation.tabulate_quarantines(devices))
+    return devices, format_table(presentation.tabulate_quarantines(devices))
 
 
 def _format_totals(
@@ -139,24 +139,4 @@ def _format_totals(
 ) -> str:
     if fleet is None:
         return "The node is still scanning the devices. Repeat the command for their totals."
-    return f"{_format_table(tabulate(fleet))}\nAs of {presentation.format_time(fleet.time)}."
-
-
-def _format_fields(fields: presentation.Fields) -> str:
-    return _align_columns(list(fields.items()))
-
-
-def _format_table(table: presentation.TextTable) -> str:
-    return _align_columns([table.columns, *table.rows])
-
-
-def _align_columns(rows: list[tuple[str, ...]]) -> str:
-    # One unwrapped line per row, for grep. rich.table wraps, and is slow for 40,000 rows.
-    columns = [_pad_column([row[index] for row in rows]) for index in range(len(rows[0]))]
-    return "\n".join("  ".join(row).rstrip() for row in zip(*columns, strict=True))
-
-
-def _pad_column(cells: list[str]) -> list[str]:
-    widths = [len(cell) if cell.isascii() else cell_len(cell) for cell in cells]
-    column_width = max(widths)
-    return [cell + " " * (column_width - width) for cell, width in zip(cells, widths, strict=True)]
+    return f"{format_table(tabulate(fleet))}\nAs of {presentation.format_time(fleet.time)}."

@@ -161,6 +161,19 @@ class ErrorReport(Record, frozen=True, gc=False):
     percent: int
     regression_percent: int | None = None
     """The same error in percent of that of the device's own regression."""
+    cannot_compare: bool = False
+
+
+class ServingReport(Record, frozen=True, gc=False):
+    """The version that forecasts, and the device's last `Comparison` for a rollout."""
+
+    version: int
+    rollout_number: int = 0
+    row_count: int = 0
+    error_percent: int = 0
+    added_congested_rows: int = 0
+    """Net of the removed ones, like `added_false_alarms`."""
+    added_false_alarms: int = 0
 
 
 class SurgeReport(Record, frozen=True, gc=False):
@@ -221,6 +234,8 @@ class ModelProgress(Record, frozen=True, gc=False):
     quarantine: Quarantine | None = None
     is_download_only: bool = False
     """Whether the contact at `due_time` is no turn to train."""
+    serving_report: ServingReport | None = None
+    """None while the head forecasts."""
 
 
 _NO_PROGRESS = ModelProgress()

@@ -230,7 +230,7 @@ def find_sent_version(record: "DeviceRecord", contact: "Contact") -> int | None:
     version = 0
     for part in record.progress.transfer.parts:
         if part.shell == 0 and part.offset + part.length == part.size:
-            version = part.to_version
+            version = max(version, part.to_version)
     is_sent = contact.reason not in _UNSERVED_REASONS and version > get_held_version(
         record, contact
     )

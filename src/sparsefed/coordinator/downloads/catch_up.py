@@ -1,4 +1,8 @@
-"""Chooses the parts of a download: narrowest shell first, as far as the budget allows."""
+"""Chooses the parts of a download: narrowest shell first, as far as the budget allows.
+
+`held_versions` are those of the device's serving assignment. A shell's route leads through each
+that is still ahead. One that it has passed without a copy follows as a backward part from the head.
+"""
 
 import dataclasses
 import itertools
@@ -30,7 +34,11 @@ class DownloadPlan(NamedTuple):
 
 
 def find_route(
-    head: Head, from_version: int, period_slots: float, rejected: RejectedVersions = NONE_REJECTED
+    head: Head,
+    from_version: int,
+    period_slots: float,
+    rejected: RejectedVersions = NONE_REJECTED,
+    held_versions: Sequence[int] = (),
 ) -> list[int]:
     """Return the versions through which a shell gets to the head, from its first base on.
 
@@ -41,6 +49,9 @@ def find_route(
     if not is_version_retained(head, from_version):
         from_version = 0
     route = {from_version, head.version}
+    for version in held_versions:
+        if version > from_version and is_valid_step(head, rejected, from_version, version):
+            route.add(version)
     if head.version - from_version > 2 * period_slots + ANCHOR_INTERVAL:
         for index in math.ceil(from_version / ANCHOR_INTERVAL), head.version // ANCHOR_INTERVAL:
             anchor = index * ANCHOR_INTERVAL
@@ -56,16 +67,20 @@ async def plan_download(
     period_slots: float,
     byte_limits: Sequence[int],
     read_difference: DifferenceReader,
+    held_versions: Sequence[int] = (),
 ) -> DownloadPlan:
     """Return a new transfer. `byte_limits[s]` bounds the total of the parts up to shell `s`."""
     parts: list[Part] = []
     for shell, (progress, byte_limit) in enumerate(zip(shells, byte_limits, strict=True)):
         if progress.version > head.version:
             return DownloadPlan(tuple(parts), shell)
-        for key, offset in _list_steps(head, rejected, shell, progress, period_slots):
+        for key, offset in _list_steps(
+            head, rejected, shell, progress, period_slots, held_versions
+        ):
             available = byte_limit - sum(part.length for part in parts)
+            current_count = shell + (key.from_version == head.version)
             if available < 0:
-                return DownloadPlan(tuple(parts), shell)
+                return DownloadPlan(tuple(parts), current_count)
             payload, checksum = await read_difference(key)
             offset = offset if offset < len(payload) else 0
             length = min(len(payload) - offset, available)
@@ -73,7 +88,7 @@ async def plan_download(
             if is_complete or length >= _MINIMUM_PARTIAL_BYTES:
                 parts.append(Part(*key, offset, length, len(payload), checksum))
             if not is_complete:
-                return DownloadPlan(tuple(parts), shell)
+                return DownloadPlan(tuple(parts), current_count)
     return DownloadPlan(tuple(parts), len(shells))
 
 
@@ -83,13 +98,14 @@ def resume_download(
     shells: Sequence[ShellProgress],
     parts: Sequence[Part],
     byte_limit: int,
+    held_versions: Sequence[int] = (),
 ) -> DownloadPlan:
     """Return up to `byte_limit` bytes of what a device still lacks of its charged `parts`."""
     progress = list(shells)
     remaining_parts = []
     for charged_part in parts:
         shell, versions = charged_part.shell, (charged_part.from_version, charged_part.to_version)
-        if shell >= len(progress) or not is_valid_step(head, rejected, *versions):
+        if shell >= len(progress) or not is_valid_step(head, rejected, *versions, held_versions):
             continue
         if part := _trim_part(charged_part, progress[shell]):
             if part.length > byte_limit:
@@ -99,7 +115,7 @@ def resume_download(
             remaining_parts.append(part)
             byte_limit -= part.length
             if part.offset + part.length == part.size:
-                progress[shell] = ShellProgress(part.to_version)
+                progress[shell] = ShellProgress(max(versions), None, progress[shell].copy_versions)
     return DownloadPlan(tuple(remaining_parts), count_leading_shells(progress, head.version))
 
 
@@ -110,25 +126,38 @@ def count_leading_shells(shells: Sequence[ShellProgress], version: int) -> int:
 
 
 def _list_steps(
-    head: Head, rejected: RejectedVersions, shell: int, progress: ShellProgress, period_slots: float
+    head: Head,
+    rejected: RejectedVersions,
+    shell: int,
+    progress: ShellProgress,
+    period_slots: float,
+    held_versions: Sequence[int],
 ) -> list[tuple[DifferenceKey, int]]:
     """Return the differences that bring a shell to the head, each with its first missing byte."""
     steps = []
     version, partial = progress.version, progress.partial
     if (
         partial
-        and _can_apply(partial.from_version, partial.to_version, version)
-        and is_valid_step(head, rejected, partial.from_version, partial.to_version)
+        and _can_apply(partial.from_version, partial.to_version, progress)
+        and is_valid_step(head, rejected, partial.from_version, partial.to_version, held_versions)
     ):
         key = DifferenceKey(shell, partial.from_version, partial.to_version)
         steps.append((key, partial.received_bytes))
-        version = partial.to_version
-    route = find_route(head, version, period_slots, rejected)
-    return steps + [(DifferenceKey(shell, *pair), 0) for pair in itertools.pairwise(route)]
+        version = max(version, partial.to_version)
+    route = find_route(head, version, period_slots, rejected, held_versions)
+    steps += [(DifferenceKey(shell, *pair), 0) for pair in itertools.pairwise(route)]
+    if held_versions:
+        reached = {progress.version, *progress.copy_versions, *(key.to_version for key, _ in steps)}
+        steps += [
+            (DifferenceKey(shell, head.version, version), 0)
+            for version in held_versions
+            if version not in reached
+        ]
+    return steps
 
 
 def _trim_part(part: Part, progress: ShellProgress) -> Part | None:
-    if not _can_apply(part.from_version, part.to_version, progress.version):
+    if not _can_apply(part.from_version, part.to_version, progress):
         return None
     partial, offset, stop = progress.partial, 0, part.offset + part.length
     if partial and (partial.from_version, partial.to_version) == (
@@ -141,11 +170,19 @@ def _trim_part(part: Part, progress: ShellProgress) -> Part | None:
     return dataclasses.replace(part, offset=min(offset, stop), length=max(0, stop - offset))
 
 
-def _can_apply(from_version: int, to_version: int, held_version: int) -> bool:
-    return from_version in (0, held_version) and to_version > held_version
+def _can_apply(from_version: int, to_version: int, progress: ShellProgress) -> bool:
+    if to_version < from_version:
+        return from_version == progress.version and to_version not in progress.copy_versions
+    return from_version in (0, progress.version) and to_version > progress.version
 
 
 def is_valid_step(
-    head: Head, rejected: RejectedVersions, from_version: int, to_version: int
+    head: Head,
+    rejected: RejectedVersions,
+    from_version: int,
+    to_version: int,
+    held_versions: Sequence[int] = (),
 ) -> bool:
+    if to_version < from_version:
+        return to_version in held_versions and is_version_retained(head, from_version)
     return to_version not in rejected and is_difference_available(head, from_version, to_version)

@@ -11,13 +11,14 @@ from numpy.typing import NDArray
 from sparsefed.compression.codec import add_payload, decode_blocks, encode_dense, encode_sparse
 from sparsefed.coordinator.downloads.file_cache import FileCache
 from sparsefed.coordinator.downloads.task_cache import TaskCache
-from sparsefed.coordinator.models.records import Head, VersionRecord
+from sparsefed.coordinator.models.records import Head, Snapshot, VersionRecord
 from sparsefed.coordinator.models.version_archive import read_version_history
 from sparsefed.coordinator.models.versions import (
     is_version_retained,
     read_payloads,
 )
 from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.transactions import run_query
 
 SNAPSHOT_INTERVAL = 64
 
@@ -105,7 +106,7 @@ class DifferenceStore:
         return record.checksums[shell]
 
     async def read_lattice(self, version: int) -> Lattice:
-        """Return the whole lattice of a retained version."""
+        """Return the whole lattice of a retained or saved version."""
         shells = range(self._context.manifest.shell_count)
         return np.concatenate([await self._read_shell(shell, version) for shell in shells])
 
@@ -123,7 +124,8 @@ class DifferenceStore:
     async def _compute_difference(self, key: DifferenceKey) -> bytes:
         shell, from_version, to_version = key
         from_version = from_version or self._zero_version
-        if to_version - from_version > _MAXIMUM_COMPOSED_VERSION_COUNT:
+        # A backward difference has the same bytes whether or not its moves are still retained.
+        if not 0 <= to_version - from_version <= _MAXIMUM_COMPOSED_VERSION_COUNT:
             lattice = await self._read_shell(shell, to_version)
             lattice -= await self._read_shell(shell, from_version)
             return await asyncio.to_thread(encode_dense, lattice)
@@ -151,8 +153,12 @@ class DifferenceStore:
 
     async def _read_shell(self, shell: int, version: int) -> Lattice:
         lattice, start_version = self._create_shell(shell), self._zero_version
-        snapshots = await self._context.model.read_snapshots()
-        if earlier := [snapshot for snapshot in snapshots if snapshot.version <= version]:
+        model = self._context.model
+        earlier = [item for item in await model.read_snapshots() if item.version <= version]
+        rollouts = None if earlier else await run_query(model.metadata, model.rollouts)
+        if rollouts and version in rollouts.saved:
+            earlier = [Snapshot(version, rollouts.saved[version].lattice)]
+        if earlier:
             start_version = earlier[-1].version
             payloads = await read_payloads(self._context.blobs, earlier[-1].lattice)
             await asyncio.to_thread(add_payload, lattice, payloads[shell])

@@ -281,7 +281,9 @@ class Admission:
         if identity is not None:
             decision = refuse_identity(context, record, message, identity)
         elif isinstance(message, CheckIn):
-            decision = await decide_check_in(context, record, message, differences.read_difference)
+            decision = await decide_check_in(
+                context, request.sender.device_number, record, message, differences.read_difference
+            )
         else:
             decision = decide_upload(context, record, message, payload, read.cache.screen)
         if isinstance(message, CheckIn):

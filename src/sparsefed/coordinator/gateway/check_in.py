@@ -18,6 +18,11 @@ from sparsefed.coordinator.gateway import allowance, ledger, privacy, selection
 from sparsefed.coordinator.gateway.credentials import KEY_SERIAL_BYTES
 from sparsefed.coordinator.gateway.decision import Decision, RequestContext
 from sparsefed.coordinator.gateway.verdicts import decide_query
+from sparsefed.coordinator.rollouts.assignment import (
+    find_assignment,
+    list_held_versions,
+    update_serving_report,
+)
 from sparsefed.coordinator.state.surges import compute_threshold, update_surge_report
 from sparsefed.protocol.addresses import compute_address_checksum
 from sparsefed.protocol.faults import DeviceFault, is_other_interval
@@ -35,11 +40,13 @@ from sparsefed.protocol.messages import (
     UpdateHeader,
     Verdict,
 )
+from sparsefed.protocol.serving import ServingAssignment
 from sparsefed.protocol.widening import WIDENINGS
 
 
 async def decide_check_in(
     context: RequestContext,
+    device_number: int,
     record: DeviceRecord,
     check_in: CheckIn,
     read_difference: DifferenceReader,
@@ -49,6 +56,9 @@ async def decide_check_in(
     if is_other_interval(check_in.interval_seconds, context.view.control.interval_seconds):
         faults = check_in.faults | DeviceFault.OTHER_INTERVAL.value
         check_in = dataclasses.replace(check_in, can_train=False, faults=faults)
+    serving = find_assignment(
+        context.view.rollouts, device_number, record.enrollment, check_in.agent_version
+    )
     metered = replace(record, ledger=ledger.record_meter(record, check_in, context.view))
     report = update_surge_report(
         record.progress.surge_report, check_in.surge_counts, context.view.clock.day
@@ -61,11 +71,12 @@ async def decide_check_in(
         # The reply carries the budget, so the next check-in has the matching reserve.
         # The new budget may not pay for that check-in, so this one counts as a contact.
         reply = context.create_reply(metered, action=Action.CHECK_IN)
-        reply = _add_announcements(context, metered, check_in, reply)
+        reply = _add_announcements(context, metered, check_in, reply, serving)
         contact = _create_contact(context, metered, check_in, reply)
         return Decision(reply, _record_contact(metered, check_in, contact))
-    decision = await _decide_reply(context, metered, check_in, read_difference)
-    reply = _add_announcements(context, metered, check_in, decision.reply)
+    held_versions = list_held_versions(serving)
+    decision = await _decide_reply(context, metered, check_in, held_versions, read_difference)
+    reply = _add_announcements(context, metered, check_in, decision.reply, serving)
     decision = decision._replace(reply=reply)
     has_lost_meter = metered.ledger.unmetered_bytes > record.ledger.unmetered_bytes
     has_lost_meter |= metered.ledger.may_reset_meter and not record.ledger.may_reset_meter
@@ -97,10 +108,16 @@ def register_renewal_key(
 
 
 def _add_announcements(
-    context: RequestContext, record: DeviceRecord, check_in: CheckIn, reply: Reply
+    context: RequestContext,
+    record: DeviceRecord,
+    check_in: CheckIn,
+    reply: Reply,
+    serving: ServingAssignment | None = None,
 ) -> Reply:
     """Add the settings that every check-in gets."""
     control, fields = context.view.control, dict[str, Any]()
+    if serving:
+        fields["serving"] = serving
     if record.enrollment.has_moved:
         fields["move_tag"] = record.enrollment.get_location_digest()[:MOVE_TAG_BYTES]
     addresses = control.settings.device_addresses or ()
@@ -122,6 +139,7 @@ async def _decide_reply(
     context: RequestContext,
     record: DeviceRecord,
     check_in: CheckIn,
+    held_versions: tuple[int, ...],
     read_difference: DifferenceReader,
 ) -> Decision:
     if check_in.pending is None:
@@ -140,7 +158,7 @@ async def _decide_reply(
             return query
         verdict, verdict_reason = query.reply.verdict, query.reply.verdict_reason
         queried_record = query.record
-    decision = await _decide_transfer(context, record, check_in, read_difference)
+    decision = await _decide_transfer(context, record, check_in, held_versions, read_difference)
     reply = decision.reply
     if verdict is not None:
         reply = dataclasses.replace(reply, verdict=verdict, verdict_reason=verdict_reason)
@@ -152,9 +170,14 @@ async def _decide_reply(
     if check_in.error_percent is not None and 0 <= check_in.error_percent <= MAXIMUM_ERROR_PERCENT:
         is_valid = 0 <= (check_in.regression_percent or 0) <= MAXIMUM_ERROR_PERCENT
         regression_percent = check_in.regression_percent if is_valid else None
-        error_report = ErrorReport(contact.version, check_in.error_percent, regression_percent)
+        error_report = ErrorReport(
+            contact.version, check_in.error_percent, regression_percent, check_in.cannot_compare
+        )
     agent = AgentReport(check_in.agent_version, check_in.faults, check_in.interval_seconds)
-    progress = replace(changed_record.progress, contact=contact, error_report=error_report)
+    serving = update_serving_report(record.progress.serving_report, check_in, context.view.rollouts)
+    progress = replace(
+        changed_record.progress, contact=contact, error_report=error_report, serving_report=serving
+    )
     return Decision(reply, replace(changed_record, agent=agent, progress=progress))
 
 
@@ -228,6 +251,7 @@ async def _decide_transfer(
     context: RequestContext,
     record: DeviceRecord,
     check_in: CheckIn,
+    held_versions: tuple[int, ...],
     read_difference: DifferenceReader,
 ) -> Decision:
     if record.enrollment.revoked:
@@ -241,7 +265,7 @@ async def _decide_transfer(
         return Decision(context.create_reply(record, action=Action.CHECK_IN))
     exclusion = selection.find_exclusion(context, record, check_in)
     if ledger.is_repeat(record, check_in.transfer_number):
-        return _repeat_transfer(context, record, check_in, exclusion)
+        return _repeat_transfer(context, record, check_in, held_versions, exclusion)
     if exclusion == Reason.ROUND_CLOSING:
         # The device stays due. A download now would be out of date in the next round.
         # The empty transfer keeps a delayed duplicate of this check-in from being charged.
@@ -253,13 +277,16 @@ async def _decide_transfer(
                 reply, next_check_in=context.view.convert_to_utc(retry_time)
             )
         return Decision(reply, record)
-    return await _start_transfer(context, record, check_in, exclusion, read_difference)
+    return await _start_transfer(
+        context, record, check_in, held_versions, exclusion, read_difference
+    )
 
 
 async def _start_transfer(
     context: RequestContext,
     record: DeviceRecord,
     check_in: CheckIn,
+    held_versions: tuple[int, ...],
     exclusion: Reason,
     read_difference: DifferenceReader,
 ) -> Decision:
@@ -276,7 +303,13 @@ async def _start_transfer(
     ]
     period_slots = plan.get_contact_slots(record.enrollment.tier)
     parts, current_count = await plan_download(
-        head, context.rejected, shells, period_slots, download_limits, read_difference
+        head,
+        context.rejected,
+        shells,
+        period_slots,
+        download_limits,
+        read_difference,
+        held_versions,
     )
     record = ledger.charge_download(record, check_in.transfer_number, parts)
     download_bytes = sum(part.length for part in parts)
@@ -294,7 +327,11 @@ async def _start_transfer(
 
 
 def _repeat_transfer(
-    context: RequestContext, record: DeviceRecord, check_in: CheckIn, exclusion: Reason
+    context: RequestContext,
+    record: DeviceRecord,
+    check_in: CheckIn,
+    held_versions: tuple[int, ...],
+    exclusion: Reason,
 ) -> Decision:
     """Serve the rest of a charged transfer, and its assignment if that is still valid."""
     head, plan = context.view.head, context.view.control.plan
@@ -307,15 +344,25 @@ def _repeat_transfer(
     response_limit = max(allowance.compute_download_limit(context, record, check_in), 0)
     rejected = context.rejected
     charged_parts = transfer.list_parts()
-    parts, current_count = resume_download(head, rejected, shells, charged_parts, response_limit)
+    parts, current_count = resume_download(
+        head, rejected, shells, charged_parts, response_limit, held_versions
+    )
     if parts:
         record = ledger.count_download_repeat(record)
-    if parts != resume_download(head, rejected, shells, charged_parts, plan.daily_bytes).parts:
+    if (
+        parts
+        != resume_download(
+            head, rejected, shells, charged_parts, plan.daily_bytes, held_versions
+        ).parts
+    ):
         record = selection.advance_due_time(context, record, context.day_end)
         return Decision(
             context.create_reply(record, reason=Reason.OVER_BUDGET, parts=parts), record
         )
-    if not all(is_valid_step(head, rejected, p.from_version, p.to_version) for p in transfer.parts):
+    if not all(
+        is_valid_step(head, rejected, p.from_version, p.to_version, held_versions)
+        for p in transfer.parts
+    ):
         # Charged parts are withheld, so the device needs a new transfer, even if it is excluded.
         reason = Reason.VERSION_CLOSED
         reply = context.create_reply(record, action=Action.CHECK_IN, reason=reason, parts=parts)

@@ -18,6 +18,7 @@ from sparsefed.coordinator.leader.publisher import STEP_ERRORS, Publisher
 from sparsefed.coordinator.leader.rounds import advance_round
 from sparsefed.coordinator.leader.standby import Standby
 from sparsefed.coordinator.models.segments import count_updates
+from sparsefed.coordinator.rollouts.leader import advance_rollouts
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.storage.watches import Watch, watch_keys
@@ -84,6 +85,7 @@ class Leader:
             or await update_pace(self._context, self.fleet, view, time.now)
             or await update_fleet_values(self._context, view, self.fleet)
             or await advance_round(self._context, publisher, view, *time)
+            or await advance_rollouts(self._context, view, time.now)
         ):
             return
         seconds = _ROUND_POLL_SECONDS + count_updates(publisher.segments) * _POLL_SECONDS_PER_UPDATE

@@ -20,6 +20,7 @@ from sparsefed.coordinator.models.records import Head, VersionRecord
 from sparsefed.coordinator.models.segments import Segments, count_updates
 from sparsefed.coordinator.models.version_archive import archive_versions
 from sparsefed.coordinator.models.versions import write_payloads
+from sparsefed.coordinator.rollouts.transitions import roll_back
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import Control
 from sparsefed.coordinator.state.transactions import Transaction
@@ -136,6 +137,9 @@ class Publisher:
         )
         oldest_version = await retention.find_oldest_version(context.model, view.head)
         head, transaction = _create_next_head(view.head, record, oldest_version), Transaction()
+        if rollback_target is not None and head.rollouts_digest:
+            rollouts = roll_back(view.rollouts, rollback_target, version, view.time)
+            head = context.model.set_rollouts(transaction, head, rollouts)
         context.model.set_head(transaction, head, view.revisions.head)
         context.model.add_version(transaction, record, snapshot, head.oldest_version)
         if await _commit_version(context, view, transaction, record.update_counts[0]):

@@ -28,6 +28,7 @@ from sparsefed.coordinator.models.records import (
     VersionRecord,
 )
 from sparsefed.coordinator.models.versions import write_payloads
+from sparsefed.coordinator.rollouts.transitions import reset_for_new_model
 from sparsefed.coordinator.state import records
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import apply_settings, set_plan
@@ -112,6 +113,9 @@ async def publish_replacement(
     transaction.comparisons |= comparisons
     context.fleet.set_settings(transaction, parts.settings)
     context.model.set_observations(transaction, parts.observations)
+    if head.rollouts_digest:
+        rollouts = reset_for_new_model(view.rollouts, view.time)
+        head = context.model.set_rollouts(transaction, head, rollouts)
     context.model.set_head(transaction, head, view.revisions.head)
     context.model.add_version(transaction, record, None, version)
     context.model.start_model(

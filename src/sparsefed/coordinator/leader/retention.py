@@ -52,6 +52,11 @@ async def find_oldest_version(store: ModelStore, head: Head) -> int:
     return oldest_version // SNAPSHOT_INTERVAL * SNAPSHOT_INTERVAL
 
 
+def is_version_expiring(head: Head, version: int) -> bool:
+    """Return whether `version` is in the older half of the retention window."""
+    return head.oldest_version <= version <= head.version - RETAINED_VERSION_COUNT // 2
+
+
 def is_checkpoint_due(model: MasterModel, manifest: Manifest) -> bool:
     limit_bytes = _MAXIMUM_REPLAY_BYTES_PER_PARAMETER * manifest.parameter_count
     version_count = model.version - model.checkpoint_version

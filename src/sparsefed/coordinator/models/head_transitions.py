@@ -21,6 +21,7 @@ class HeadState(Enum):
 
 class HeadEvent(Enum):
     SET_DEADLINE = auto()
+    CHANGE_ROLLOUTS = auto()
     ABORT = auto()
     SEAL = auto()
     PUBLISH_MERGE = auto()
@@ -33,6 +34,7 @@ class HeadEvent(Enum):
 
 TRANSITIONS = {
     (HeadState.OPEN, HeadEvent.SET_DEADLINE): HeadState.OPEN,
+    (HeadState.OPEN, HeadEvent.CHANGE_ROLLOUTS): HeadState.OPEN,
     (HeadState.OPEN, HeadEvent.ABORT): HeadState.OPEN,
     (HeadState.OPEN, HeadEvent.SEAL): HeadState.SEALED,
     (HeadState.OPEN, HeadEvent.REQUEST_ROLLBACK): HeadState.ROLLING_BACK,
@@ -55,6 +57,10 @@ def get_head_state(head: Head) -> HeadState:
 
 def set_deadline(head: Head, deadline: float) -> Head:
     return _apply_event(head, HeadEvent.SET_DEADLINE, deadline=deadline)
+
+
+def change_rollouts(head: Head, digest: bytes) -> Head:
+    return _apply_event(head, HeadEvent.CHANGE_ROLLOUTS, rollouts_digest=digest)
 
 
 def abort_round(head: Head, next_deadline: float) -> Head:

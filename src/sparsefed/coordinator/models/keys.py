@@ -15,6 +15,7 @@ SNAPSHOT_PREFIX = "snapshot/"
 QUALITY_PREFIX = "quality/"
 PLAN_KEY = "plan"
 OBSERVATIONS_KEY = "observations"
+ROLLOUTS_KEY = "rollouts"
 
 
 def get_model_prefix(model_id: int) -> str:

@@ -4,9 +4,10 @@ from collections.abc import Mapping
 
 from sparsefed.coordinator.fleet.store import FleetStore
 from sparsefed.coordinator.models.blob_holds import apply_holds
-from sparsefed.coordinator.models.keys import CHECKPOINT_KEY, HEAD_KEY, MODEL_KEY
+from sparsefed.coordinator.models.keys import CHECKPOINT_KEY, HEAD_KEY, MODEL_KEY, ROLLOUTS_KEY
 from sparsefed.coordinator.models.records import Checkpoint, Head, StoredModel
 from sparsefed.coordinator.models.store import ModelStore
+from sparsefed.coordinator.rollouts.records import NO_ROLLOUTS, Rollouts
 from sparsefed.coordinator.state import schema
 from sparsefed.coordinator.state.records import decode_value
 from sparsefed.storage.blobs import BlobPointer, is_garbage
@@ -17,6 +18,7 @@ MOVES_KIND = "moves"
 SNAPSHOT_KIND = "snapshot"
 CHECKPOINT_KIND = "checkpoint"
 PREVIOUS_CHECKPOINT_KIND = "previous_checkpoint"
+SAVED_KIND = "saved"
 
 
 def compute_watermarks(values: Mapping[str, bytes]) -> dict[str, int]:
@@ -25,7 +27,9 @@ def compute_watermarks(values: Mapping[str, bytes]) -> dict[str, int]:
     checkpoint = values.get(CHECKPOINT_KEY)
     checkpoint_version = decode_value(Checkpoint, checkpoint).version if checkpoint else 0
     model = decode_value(StoredModel, values[MODEL_KEY]) if MODEL_KEY in values else None
+    value = values.get(ROLLOUTS_KEY)
     return {
+        SAVED_KIND: (decode_value(Rollouts, value) if value else NO_ROLLOUTS).saved_watermark,
         SEGMENT_KIND: checkpoint_version,
         CHECKPOINT_KIND: checkpoint_version,
         PREVIOUS_CHECKPOINT_KIND: model.previous.version if model and model.previous else 0,

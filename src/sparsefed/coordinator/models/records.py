@@ -102,6 +102,8 @@ class Head(Record, frozen=True):
     """The version at which the current model was published."""
     resumed_age: int = 0
     """`model_age` at `model_version`: 0, unless that version undid a replacement."""
+    rollouts_digest: bytes = b""
+    """Of the stored `Rollouts`, which is large and is read only after a change."""
 
     @property
     def model_age(self) -> int:

@@ -12,6 +12,7 @@ from collections.abc import Sequence
 
 from sparsefed.coordinator.devices.log import RecordLog
 from sparsefed.coordinator.models import keys
+from sparsefed.coordinator.models.head_transitions import change_rollouts
 from sparsefed.coordinator.models.records import (
     Checkpoint,
     Epoch,
@@ -26,6 +27,7 @@ from sparsefed.coordinator.models.records import (
     VersionRecord,
 )
 from sparsefed.coordinator.models.segments import Segments, select_accepted
+from sparsefed.coordinator.rollouts.records import Rollouts
 from sparsefed.coordinator.state.records import decode_value, encode_value
 from sparsefed.coordinator.state.transactions import (
     RecordQuery,
@@ -34,7 +36,7 @@ from sparsefed.coordinator.state.transactions import (
     run_query,
 )
 from sparsefed.errors import InputError
-from sparsefed.protocol.messages import DEFAULT_MODEL_ID
+from sparsefed.protocol.messages import DEFAULT_MODEL_ID, compute_digest
 from sparsefed.storage.blobs import BlobPointer
 from sparsefed.storage.metadata import Entry, MetadataStore, MetadataUnavailableError, scan_prefix
 
@@ -64,6 +66,7 @@ class ModelStore:
         self.stored_model = query_record(prefix + keys.MODEL_KEY, StoredModel)
         self.checkpoint = query_record(prefix + keys.CHECKPOINT_KEY, Checkpoint)
         self.health = query_record(prefix + keys.MODEL_HEALTH_KEY, ModelHealth)
+        self.rollouts = query_record(prefix + keys.ROLLOUTS_KEY, Rollouts)
 
     def get_blob_kind(self, kind: str) -> str:
         """Return the first part of this model's blob keys. Each such part has its own watermark."""
@@ -95,6 +98,11 @@ class ModelStore:
         """`head` must result from the head at `revision` by one of `head_transitions`."""
         transaction.compare_revision(self.head, revision)
         transaction.puts[self.head.key] = encode_value(head)
+
+    def set_rollouts(self, transaction: Transaction, head: Head, record: Rollouts) -> Head:
+        """Return the open `head` with the digest of `record`. `transaction` must store it."""
+        value = transaction.puts[self.rollouts.key] = encode_value(record)
+        return change_rollouts(head, compute_digest(value))
 
     def set_plan(self, transaction: Transaction, plan: StoredPlan) -> None:
         transaction.puts[self.plan.key] = encode_value(plan)

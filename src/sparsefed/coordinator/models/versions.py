@@ -1,7 +1,7 @@
 """Reads and writes the stored form of published versions."""
 
 import itertools
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 
 from sparsefed.coordinator.models.records import Head, ShellPayloads
 from sparsefed.coordinator.state.context import CoordinatorContext
@@ -15,8 +15,9 @@ def is_version_retained(head: Head, version: int) -> bool:
     return version == 0 or head.oldest_version <= version <= head.version
 
 
-def check_version_is_retained(head: Head, version: int) -> None:
-    if not is_version_retained(head, version):
+def check_version_is_retained(head: Head, version: int, saved: Container[int] = ()) -> None:
+    """`saved` are the versions that tags, pins and rollouts keep beyond the window."""
+    if not is_version_retained(head, version) and version not in saved:
         prefix = "0 and " if head.oldest_version else ""
         raise InputError(
             f"version {version} is not available: the cluster has versions "

@@ -216,7 +216,7 @@ async def roll_back(
                 f"{view.control.plan.quorum}. They must be committed before a rollback: wait for "
                 "the next version, or pass --allow-below-quorum"
             )
-        check_version_is_retained(head, target_version)
+        check_version_is_retained(head, target_version, view.rollouts.saved)
         rollback = Rollback(target_version, allow_below_quorum)
         is_requested = await write_head(context, view, request_rollback(head, rollback))
 

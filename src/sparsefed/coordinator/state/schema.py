@@ -44,6 +44,7 @@ from sparsefed.coordinator.models.keys import (
     OBSERVATIONS_KEY,
     PLAN_KEY,
     QUALITY_PREFIX,
+    ROLLOUTS_KEY,
     SEGMENT_PREFIX,
     SNAPSHOT_PREFIX,
     VERSION_PREFIX,
@@ -63,6 +64,7 @@ from sparsefed.coordinator.models.records import (
     VersionArchive,
     VersionRecord,
 )
+from sparsefed.coordinator.rollouts.records import Rollouts
 from sparsefed.coordinator.state import records
 from sparsefed.coordinator.state.control_parts import ControlParts, join_control, split_control
 from sparsefed.coordinator.state.records import Control, decode_value, encode_value
@@ -108,6 +110,7 @@ SCHEMA = {
     CHECKPOINT_KEY: KeySchema(Checkpoint),
     MODEL_KEY: KeySchema(StoredModel),
     MODEL_HEALTH_KEY: KeySchema(ModelHealth),
+    ROLLOUTS_KEY: KeySchema(Rollouts),
     SITES_KEY: KeySchema(Sites),
     SEGMENT_PREFIX: KeySchema(Segment, group=SnapshotGroup.VERSIONS),
     VERSION_PREFIX: KeySchema(VersionRecord, group=SnapshotGroup.VERSIONS),

@@ -15,6 +15,7 @@ from sparsefed.coordinator.devices.store import StoredDevice
 from sparsefed.coordinator.fleet.records import Clock, Sites
 from sparsefed.coordinator.migration.formats import is_migration_pending
 from sparsefed.coordinator.models.records import Head
+from sparsefed.coordinator.rollouts.records import NO_ROLLOUTS, Rollouts
 from sparsefed.coordinator.state.cluster_time import find_cluster_time, get_earliest_time
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control_parts import ControlParts, join_control
@@ -30,6 +31,7 @@ from sparsefed.protocol.messages import compute_digest
 from sparsefed.storage.metadata import Entry, MetadataUnavailableError
 
 _sites_by_digest: LRUCache[bytes, Mapping[str, SiteSettings]] = LRUCache(2)
+_rollouts_by_digest: LRUCache[bytes, Rollouts] = LRUCache(32)
 
 
 class ModelChangedError(MetadataUnavailableError):
@@ -67,6 +69,7 @@ class ClusterView:
     """Those that have their own settings."""
     budget_share: float = 1.0
     """After `select_site`: the site's budget divided by the fleet's."""
+    rollouts: Rollouts = field(default_factory=Rollouts)
 
     def select_site(self, site: str) -> "ClusterView":
         """Return the view for a device of `site`: its plan has the site's `daily_bytes`."""
@@ -120,6 +123,13 @@ async def read_view_with(
         if fleet.sites.key not in results.entries:
             return await read_view_with(context, [*queries, fleet.sites])
         sites = _cache_sites(results.entries[fleet.sites.key])
+    digest = head.rollouts_digest
+    if (rollouts := _rollouts_by_digest.get(digest) if digest else NO_ROLLOUTS) is None:
+        if model.rollouts.key not in results.entries:
+            return await read_view_with(context, [*queries, model.rollouts], reads_log)
+        if (rollouts := results.get_result(model.rollouts)) is None:
+            raise MetadataUnavailableError("the record of the rollouts is missing")
+        _rollouts_by_digest[digest] = rollouts
     now = find_cluster_time(clock, context.node_name)
     view = ClusterView(
         head=head,
@@ -129,6 +139,7 @@ async def read_view_with(
         time=get_earliest_time(clock) if now is None else now,
         has_exact_time=now is not None,
         sites=sites,
+        rollouts=rollouts,
     )
     return view, results
 

@@ -11,7 +11,13 @@ from sparsefed.coordinator.devices.records import Receipt
 from sparsefed.coordinator.devices.revocations import PAGE_PREFIX, Revocation
 from sparsefed.coordinator.fleet.keys import SITES_KEY
 from sparsefed.coordinator.models.head_transitions import cancel_rollback
-from sparsefed.coordinator.models.keys import EPOCH_KEY, HEAD_KEY, MODEL_KEY, get_version_key
+from sparsefed.coordinator.models.keys import (
+    EPOCH_KEY,
+    HEAD_KEY,
+    MODEL_KEY,
+    ROLLOUTS_KEY,
+    get_version_key,
+)
 from sparsefed.coordinator.models.live_blobs import (
     MOVES_KIND,
     SEGMENT_KIND,
@@ -149,6 +155,8 @@ class BackupIndex:
         keys = set(map(get_version_key, versions))
         if view.control.sites_digest:
             keys.add(SITES_KEY)
+        if view.head.rollouts_digest:
+            keys.add(ROLLOUTS_KEY)
         if view.head.model_version:
             keys.add(MODEL_KEY)
         if missing_keys := keys - self.values.keys():

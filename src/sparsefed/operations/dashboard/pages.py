@@ -38,6 +38,7 @@ from sparsefed.operations.health.unavailability import (
 )
 from sparsefed.operations.node import NodeInterface
 from sparsefed.operations.quality import MINIMUM_REPORT_COUNT, pool_reports, read_quality
+from sparsefed.operations.rollouts import text as rollout_text
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.storage.metadata import MetadataUnavailableError
 
@@ -67,6 +68,7 @@ class Dashboard:
         )
         self._environment.globals.update(
             presentation=presentation,
+            rollout_text=rollout_text,
             activities=ACTIVITIES,
             minimum_report_count=MINIMUM_REPORT_COUNT,
             node_name=node.name,
@@ -118,7 +120,7 @@ class Dashboard:
         sites = presentation.sort_sites(listed, status.sites) if listed else []
         if query.device or (device and query.search not in dict(sites)):
             return "device", values | {"device": device}
-        if query.view in ("settings", "invalid"):
+        if query.view in ("settings", "rollouts", "invalid"):
             return query.view, values
         if scan is not None:
             text = fold_text(query.search)

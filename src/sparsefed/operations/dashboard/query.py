@@ -10,7 +10,7 @@ from sparsefed.coordinator.devices.totals.index import CONDITIONS
 from sparsefed.errors import InputError
 
 _PAGE_ROW_COUNT = 100
-_CHOICES = {"view": ("sites", "settings"), "condition": CONDITIONS}
+_CHOICES = {"view": ("sites", "rollouts", "settings"), "condition": CONDITIONS}
 
 
 class Query(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -206,6 +206,16 @@ CONDITIONS = (
         alert="",
     ),
     Condition(
+        "rollout_aborted",
+        WARNING,
+        lambda facts: facts.status.rollouts.last_abort,
+        "The candidate {value.rollout.candidate_version} was aborted: {value.cause}.",
+        "No device keeps it. If 'sparsefed rollout status' shows more aborts, look for faulty "
+        "devices or changed settings, and roll back to the serving version.",
+        "SparsefedRolloutAborted",
+        {"view": "rollouts"},
+    ),
+    Condition(
         "worse_than_persistence",
         WARNING,
         lambda facts: facts.list_tiers_worse_than_persistence(),

@@ -8,6 +8,7 @@ import msgspec
 from sparsefed.budget.plan import Plan
 from sparsefed.errors import InputError
 from sparsefed.files import write_with_cleanup
+from sparsefed.operations.rollouts.messages import RolloutStatus
 from sparsefed.simulation.evaluation.quality import QualitySums
 
 RESULT_FILE_NAME = "shard.json"
@@ -73,6 +74,7 @@ class ClusterSummary(msgspec.Struct, frozen=True):
     """From version 1 on."""
     minimum_quorum: int | None = None
     """Of those versions. The automatic quorum falls while many devices are absent."""
+    rollouts: RolloutStatus = RolloutStatus()
 
 
 class ShardResult(msgspec.Struct, frozen=True, kw_only=True):

@@ -11,6 +11,7 @@ import msgspec
 from sparsefed.audit.checker import audit_histories
 from sparsefed.audit.result import AuditResult
 from sparsefed.errors import InputError
+from sparsefed.operations.rollouts.messages import RolloutStatus
 from sparsefed.process.output_files import (
     write_output,
 )
@@ -69,6 +70,7 @@ def _create_report(shards: Sequence[ShardResult], audit: AuditResult) -> dict[st
     observations = [shard.cluster for shard in shards if shard.cluster]
     cluster = max(observations, key=lambda summary: len(summary.versions), default=None)
     versions = cluster.versions if cluster else []
+    rollouts = cluster.rollouts if cluster else RolloutStatus()
     wire_bytes = sum(device.wire_bytes for device in devices)
     payload_bytes = sum(device.payload_bytes for device in devices)
     return {
@@ -98,6 +100,12 @@ def _create_report(shards: Sequence[ShardResult], audit: AuditResult) -> dict[st
             "round_seconds": first.plan.round_seconds,
             "cohort_size": first.plan.cohort_size,
             "quorum": (cluster and cluster.minimum_quorum) or first.plan.quorum,
+        },
+        "rollouts": {
+            "promoted": rollouts.promoted_count,
+            "aborted": rollouts.aborted_count,
+            "serving_version": rollouts.serving_version,
+            "history": msgspec.to_builtins(rollouts.history),
         },
         "updates": {
             "acknowledged": audit.acknowledged_count,

@@ -193,10 +193,12 @@ class Shard:
             results.VersionSummary(self._setup.get_day(record.time), sum(record.moves.sizes))
             for record in records
         ]
-        aborted_count = self._client.get_status().aborted_count
+        status = self._client.get_status()
         minimum_quorum = min((record.quorum for record in records if record.quorum), default=None)
         node_count = len(self._assignment.config.nodes)
-        return results.ClusterSummary(node_count, aborted_count, versions, minimum_quorum)
+        return results.ClusterSummary(
+            node_count, status.aborted_count, versions, minimum_quorum, status.rollouts
+        )
 
     def _create_result(self, cluster: results.ClusterSummary | None) -> results.ShardResult:
         scenario, plan = self._setup.scenario, self._assignment.plan

@@ -1,0 +1,148 @@
+"""The record of one model's tags, pins and rollouts."""
+
+from enum import StrEnum
+from typing import Literal
+
+import msgspec
+
+from sparsefed.coordinator.models.records import ShellPayloads
+from sparsefed.coordinator.state.records import Record
+
+Gate = Literal["auto", "on", "off"]
+FLEET_PIN = ""
+"""The key in `Rollouts.pins` for all sites without a pin of their own."""
+
+
+class Metric(StrEnum):
+    ERROR = "error"
+    """In percent of the serving version's."""
+    CONGESTION = "congestion"
+    """Uncovered congested rows, in percent of all rows."""
+    FALSE_ALARMS = "false_alarms"
+    """In percent of all rows."""
+
+
+class Estimate(msgspec.Struct, frozen=True):
+    """The candidate's excess over the serving version, with a 95% interval. Positive is worse."""
+
+    metric: Metric
+    tier: int | None
+    """None for all tiers."""
+    device_count: int
+    mean: float
+    lower: float
+    upper: float
+    is_worse: bool
+    """Whether it exceeds its margin at the much stricter level of repeated looks."""
+    is_acceptable: bool
+
+
+class SiteHarm(msgspec.Struct, frozen=True):
+    """A group of sites at which the candidate is worse."""
+
+    metric: Metric
+    site_count: int
+    mean: float
+    worst_sites: tuple[str, ...]
+
+
+class Evidence(msgspec.Struct, frozen=True):
+    """The result of one look at the sampled devices."""
+
+    expected_count: int = 0
+    """The online devices that can report a comparison."""
+    report_count: int = 0
+    site_count: int = 0
+    is_representative: bool = False
+    """Whether enough devices of every tier have reported."""
+    estimates: tuple[Estimate, ...] = ()
+    site_harms: tuple[SiteHarm, ...] = ()
+    candidate_percent: float = 0.0
+    """Of the online devices, those that forecast with the candidate at their last contact."""
+
+
+class Rollout(msgspec.Struct, frozen=True, kw_only=True):
+    number: int
+    candidate_version: int
+    baseline_version: int
+    steps: tuple[float, ...]
+    """Increasing percentages of the devices that use the candidate. Reaching 100 promotes it."""
+    step_index: int = 0
+    step_seconds: float
+    """The shortest duration of a step."""
+    is_automatic: bool
+    sample_stride: int
+    """One of so many consecutive device numbers reports."""
+    start_time: float
+    look_time: float
+    look_count: int = 0
+    elapsed_seconds: float = 0.0
+    """In the present step. An outage of the cluster does not count."""
+    evidence: Evidence = Evidence()
+
+    @property
+    def percent(self) -> float:
+        return self.steps[self.step_index]
+
+
+class Outcome(StrEnum):
+    PROMOTED = "promoted"
+    ABORTED = "aborted"
+    CANCELLED = "cancelled"
+    """It ended without a decision about the candidate."""
+
+
+class FinishedRollout(msgspec.Struct, frozen=True):
+    rollout: Rollout
+    outcome: Outcome
+    cause: str
+    end_time: float
+    is_by_operator: bool = False
+
+
+class SavedVersion(Record, frozen=True):
+    """A version's own blob, which outlives the retention window."""
+
+    lattice: ShellPayloads
+    serial: int
+    """The version in the blob's key. Blobs below the lowest serial in use are deleted."""
+    is_undone: bool
+    """Whether a rollback has undone the version."""
+
+
+class Rollouts(Record, frozen=True):
+    """It changes only by `transitions`, under a comparison of the head."""
+
+    gate: Gate = "auto"
+    serving_version: int | None = None
+    """None: the head forecasts."""
+    running: Rollout | None = None
+    due_time: float = 0.0
+    """Without a running rollout, the gate changes nothing before this time."""
+    loss_percent: float = 0.0
+    """The error that promotions have added since the best version. It reduces the next margin."""
+    comparing_count: int = 0
+    """The sampled devices that could compare versions at the gate's last check."""
+    tags: dict[str, int] = msgspec.field(default_factory=dict)
+    pins: dict[str, int] = msgspec.field(default_factory=dict)
+    """By site."""
+    saved: dict[int, SavedVersion] = msgspec.field(default_factory=dict)
+    next_serial: int = 0
+    history: tuple[FinishedRollout, ...] = ()
+    """The newest ones, oldest first."""
+    started_count: int = 0
+    promoted_count: int = 0
+    aborted_count: int = 0
+
+    def list_named_versions(self) -> set[int]:
+        """Return the versions that must stay available. Version 0 needs no data."""
+        candidate_version = self.running and self.running.candidate_version
+        versions = (self.serving_version, candidate_version, *self.tags.values())
+        return {version for version in (*versions, *self.pins.values()) if version}
+
+    @property
+    def saved_watermark(self) -> int:
+        return min((item.serial for item in self.saved.values()), default=self.next_serial)
+
+
+NO_ROLLOUTS = Rollouts()

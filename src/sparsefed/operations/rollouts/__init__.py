@@ -1,0 +1,1 @@
+"""The operator API of tags, pins and rollouts, and its text."""

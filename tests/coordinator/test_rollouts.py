@@ -1,0 +1,259 @@
+"""The gate, the operator's rollouts, tags and pins, with real gateways and a real leader."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from sparsefed.coordinator.downloads import differences
+from sparsefed.coordinator.downloads.differences import DifferenceStore
+from sparsefed.coordinator.gateway.admission import Admission
+from sparsefed.coordinator.leader import retention
+from sparsefed.coordinator.models.live_blobs import SAVED_KIND, list_live_blobs
+from sparsefed.coordinator.rollouts import assignment, changes, decision, transitions
+from sparsefed.coordinator.rollouts.leader import advance_rollouts
+from sparsefed.coordinator.rollouts.records import Outcome, Rollouts
+from sparsefed.errors import InputError
+from sparsefed.protocol.messages import Action, Reason
+from sparsefed.protocol.serving import ServingAssignment
+from sparsefed.storage.blob_directory import BlobDirectory
+from sparsefed.storage.metadata import MetadataUnavailableError
+from sparsefed.storage.store_wrapper import StoreWrapper
+from tests.coordinator.test_rounds import run_rollback
+from tests.support.coordinator_harness import ROUND_SECONDS, CoordinatorHarness
+from tests.support.serving_devices import replace_devices, run_leader
+
+TIERS = (128, 512) * 6
+
+
+@pytest.fixture
+async def harness(tmp_path):
+    harness = await CoordinatorHarness.create(tmp_path, TIERS)
+    replace_devices(harness, TIERS)
+    await run_rounds(harness, 4)
+    yield harness
+    await harness.context.metadata.close()
+
+
+async def run_rounds(harness, round_count, devices=None, context=None, seconds=ROUND_SECONDS):
+    """Two devices train. The others, which default to all, only download."""
+    for _ in range(round_count):
+        for device in harness.devices[:2]:
+            await device.contribute()
+        for device in harness.devices[2:] if devices is None else devices:
+            await device.check_in(can_train=False)
+        record = await run_leader(harness, context, seconds)
+    return record
+
+
+async def run_until(harness, condition):
+    for _ in range(48):
+        if condition(record := await run_rounds(harness, 1, seconds=1_800)):
+            return record
+    raise AssertionError(f"the condition does not hold after a day: {record}")
+
+
+async def start_rollout(harness, version, steps):
+    count = (await harness.read_view()).rollouts.started_count
+    await changes.start_rollout(harness.context, version, steps, 2 * ROUND_SECONDS, count)
+
+
+async def read_lattice(harness, version):
+    return await DifferenceStore(harness.context).read_lattice(version)
+
+
+async def test_small_fleet_serves_the_head_and_stores_nothing(harness):
+    assert await run_rounds(harness, 12) == Rollouts()
+    assert (await harness.read_view()).head.rollouts_digest == b""
+    assert {device.assignment for device in harness.devices} == {None}
+
+
+async def test_gate_withholds_a_version_that_harms_one_tier_and_promotes_a_later_one(harness):
+    await changes.set_gate(harness.context, "on")
+    for device in harness.devices[1::2]:
+        device.error_percent = 120
+    record = await run_until(harness, lambda record: record.aborted_count)
+    assert record.history[-1].cause == "18.2% more error in the 512 MB tier"
+    assert {device.serving_version for device in harness.devices} == {record.serving_version}
+
+    for device in harness.devices:
+        device.error_percent = 97
+    record = await run_until(harness, lambda record: record.promoted_count)
+    # The routes have led through the candidate, so its promotion needs no backward part.
+    reply = await (device := harness.devices[3]).check_in()
+    assert all(part.to_version > part.from_version for part in reply.parts)
+    assert device.serving_version == record.history[-1].rollout.candidate_version
+    expected = await read_lattice(harness, device.serving_version)
+    assert np.array_equal(device.get_lattice(device.serving_version), expected)
+
+
+@pytest.mark.parametrize(
+    "fields", [{"agent_version": 301}, {"cannot_compare": True}, {"error_percent": None}]
+)
+async def test_gate_stays_open_if_the_devices_cannot_compare(harness, fields):
+    replace_devices(harness, TIERS)
+    for device in harness.devices:
+        await harness.change_record(device, error_report=None)
+        device.fields |= fields
+        device.sequence, device.transfer_number = 100, 100
+    await run_rounds(harness, 1)
+    await changes.set_gate(harness.context, "on")
+    assert (await run_rounds(harness, 5)).serving_version is None
+
+
+async def test_gate_opens_if_no_comparison_arrives(harness):
+    await changes.set_gate(harness.context, "on")
+    for device in harness.devices:
+        device.error_percent = None
+    record = await run_until(harness, lambda record: record.history)
+    assert (record.history[-1].outcome, record.serving_version) == (Outcome.CANCELLED, None)
+
+
+async def test_outage_of_the_cluster_is_no_timeout(harness):
+    await changes.set_gate(harness.context, "on")
+    await run_until(harness, lambda record: record.running)
+    assert (await run_leader(harness, seconds=30 * 86_400)).running
+
+
+class FailingStore(StoreWrapper):
+    """Each write fails once before it is sent, and once after it has committed."""
+
+    call_count = 0
+
+    async def transact(self, comparisons, puts, delete_ranges=()):
+        self.call_count += 1
+        if self.call_count % 2 == 0:
+            await self._metadata.transact(comparisons, puts, delete_ranges)
+        raise MetadataUnavailableError("the leader has died")
+
+
+async def test_rollout_continues_through_a_failure_at_every_transition(harness):
+    await start_rollout(harness, 2, (30, 60, 100))
+    context = harness.context.replace_metadata(FailingStore(harness.context.metadata))
+    users_by_step = {}
+    while (record := (await harness.read_view()).rollouts).running:
+        with pytest.raises(MetadataUnavailableError):
+            await run_rounds(harness, 1, context=context)
+        users = {device.number for device in harness.devices if device.serving_version == 2}
+        assert users_by_step.setdefault(record.running.percent, users) == users
+    assert list(users_by_step) == [30, 60]
+    assert users_by_step[30] <= users_by_step[60]
+    assert (record.serving_version, record.promoted_count, len(record.history)) == (2, 1, 1)
+
+
+async def test_decision_of_a_paused_leader_cannot_undo_an_abort(harness):
+    await start_rollout(harness, 2, (50, 100))
+    await run_rounds(harness, 1)
+    view = await harness.read_view()
+    await changes.finish_rollout(harness.context, 1, Outcome.ABORTED)
+    await advance_rollouts(harness.context, view, view.time + 2 * ROUND_SECONDS)
+    record = (await harness.read_view()).rollouts
+    assert (record.running, record.serving_version, record.promoted_count) == (None, 4, 0)
+    with pytest.raises(InputError, match="was aborted: an operator"):
+        await changes.finish_rollout(harness.context, 1, Outcome.PROMOTED)
+
+
+async def test_repeated_start_does_not_restart_a_rollout_that_has_ended(harness):
+    await changes.start_rollout(harness.context, 2, (1, 100), 600, 0)
+    await changes.finish_rollout(harness.context, 1, Outcome.ABORTED)
+    await changes.start_rollout(harness.context, 2, (1, 100), 600, 0)
+    assert (await harness.read_view()).rollouts.running is None
+
+
+async def test_rollback_overrides_the_rollout_and_the_pins_that_it_undoes(harness):
+    await changes.set_pin(harness.context, "site", 3)
+    await changes.set_pin(harness.context, "other", 1)
+    await changes.set_tag(harness.context, "bad", 3)
+    await start_rollout(harness, 4, (50, 100))
+    version = await run_rollback(harness, 2)
+    record = (await harness.read_view()).rollouts
+    assert (record.pins, record.tags) == ({"other": 1}, {"bad": 3})
+    assert (await harness.devices[2].check_in()).serving == ServingAssignment(version)
+    for undone_version in 3, 4:  # Only the first is saved.
+        with pytest.raises(InputError, match=f"has undone version {undone_version}"):
+            await changes.set_pin(harness.context, "site", undone_version)
+
+
+async def test_backward_part_resumes_while_the_head_moves(harness):
+    await changes.set_pin(harness.context, "site", 1)
+    device = harness.devices[2]
+    reply, chunks = await device.request(can_train=False)
+    assert [(part.from_version, part.to_version) for part in reply.parts] == [(3, 4), (4, 1)]
+    device.receive_part(reply.parts[0], bytes(chunks[0]))
+    device.receive_part(reply.parts[1], bytes(chunks[1][:5]))
+    repeat = (await device.request(can_train=False)).reply
+    assert [(part.to_version, part.offset) for part in repeat.parts] == [(1, 5)]
+    assert repeat.charged_bytes == reply.charged_bytes
+
+    await run_rounds(harness, 2, devices=[])
+    device.transfer_number += 1
+    harness.admission = Admission(harness.context)
+    reply = await device.check_in(can_train=False)
+    assert [(part.to_version, part.offset) for part in reply.parts] == [(1, 5), (6, 0)]
+    assert (await device.check_in(can_train=False)).parts == ()
+
+
+async def test_charged_backward_part_is_withheld_once_the_pin_is_gone(harness):
+    await changes.set_pin(harness.context, "site", 1)
+    await harness.devices[2].request()
+    await changes.set_pin(harness.context, "site", None)
+    reply = await harness.devices[2].check_in()
+    assert (reply.action, reply.reason) == (Action.CHECK_IN, Reason.VERSION_CLOSED)
+    assert [part.to_version for part in reply.parts] == [4]
+
+
+async def test_earlier_agent_gets_neither_an_assignment_nor_a_backward_part(harness):
+    await changes.set_pin(harness.context, "site", 1)
+    reply = await harness.devices[2].check_in(agent_version=301)
+    assert (reply.serving, [part.to_version for part in reply.parts]) == (None, [4])
+
+
+async def test_named_versions_outlive_the_retention_window(harness, tmp_path, monkeypatch):
+    monkeypatch.setattr(retention, "RETAINED_VERSION_COUNT", 12)
+    monkeypatch.setattr(retention, "SNAPSHOT_INTERVAL", 8)
+    monkeypatch.setattr(differences, "_MAXIMUM_COMPOSED_VERSION_COUNT", 8)
+    expected = {version: await read_lattice(harness, version) for version in (2, 3, 4)}
+    await changes.set_tag(harness.context, "stable", 2)
+    await changes.set_pin(harness.context, "other", 3)
+    await start_rollout(harness, 2, (0,))  # The leader must save its baseline, version 4.
+    await run_rounds(harness, 20, devices=[])
+    assert (await harness.read_view()).head.oldest_version == 8
+    BlobDirectory(tmp_path / "blobs").delete_garbage(
+        (await list_live_blobs(harness.context.model))[0]
+    )
+    harness.admission, device = Admission(harness.context), harness.devices[3]
+
+    await device.check_in()
+    assert all(np.array_equal(device.get_lattice(v), expected[v]) for v in (2, 4))
+    await changes.set_pin(harness.context, "site", 3)
+    await device.check_in()
+    assert np.array_equal(device.get_lattice(3), expected[3])
+    assert np.array_equal(await read_lattice(harness, await run_rollback(harness, 2)), expected[2])
+
+
+async def test_permanent_tag_does_not_keep_the_blobs_of_deleted_ones(harness):
+    await changes.set_tag(harness.context, "stable", 1)
+    for index in range(30):
+        await changes.set_tag(harness.context, "latest", 2 + index % 2)
+    await run_leader(harness)
+    assert (await list_live_blobs(harness.context.model))[0][SAVED_KIND] == 30
+
+
+async def test_sample_and_steps_have_their_size_in_a_large_fleet(harness):
+    view, device_count = await harness.read_view(), 50_000
+    stride = assignment.choose_sample_stride(device_count)
+    rollout = replace(decision.create_rollout(view, 1, 2, (1, 100)), sample_stride=stride)
+    record = transitions.start_rollout(transitions.freeze_version(Rollouts(), 1, 0), rollout)
+    enrollment = (await harness.read_record(harness.devices[0])).enrollment
+    assignments = [
+        assignment.find_assignment(record, n, replace(enrollment, unit_id=n.to_bytes(8)), 400)
+        for n in range(device_count)
+    ]
+    sample = [number for number, item in enumerate(assignments) if item.scores_candidate]
+    assert sample == assignment.list_sample(device_count, stride, rollout.number)
+    assert 3_500 < len(sample) <= assignment.SAMPLE_SIZE
+    assert 400 < sum(item.uses_candidate for item in assignments) < 600
+
+
+def test_transition_outside_the_table_is_refused():
+    with pytest.raises(ValueError, match="RELEASE is invalid in the serving state FOLLOWING"):
+        transitions.release_version(Rollouts(), 0.0)
