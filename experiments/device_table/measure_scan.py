@@ -29,10 +29,11 @@ from tests.support.random_records import create_random_record
 
 @contextmanager
 def print_seconds(name: str) -> Iterator[None]:
-    start_time = time.process_time()
+    start_time, start_wall_time = time.process_time(), time.monotonic()
     yield
     size = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss >> 10
-    print(f"{time.process_time() - start_time:6.2f} CPU s, {size} MiB: {name}", flush=True)
+    seconds, wall_seconds = time.process_time() - start_time, time.monotonic() - start_wall_time
+    print(f"{wall_seconds:6.2f} s, {seconds:6.2f} CPU s, {size} MiB: {name}", flush=True)
 
 
 async def main(directory: Path, device_count: int, site_count: int) -> None:

@@ -11,6 +11,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from sparsefed.budget.sites import SiteSettings
+from sparsefed.coordinator.devices.log_format import Position, Rows
 from sparsefed.coordinator.devices.records import (
     Contact,
     DeviceRecord,
@@ -19,10 +20,12 @@ from sparsefed.coordinator.devices.records import (
     encode_record,
 )
 from sparsefed.coordinator.devices.store import StoredDevice
+from sparsefed.coordinator.devices.table import RecordTable, TableDamagedError
 from sparsefed.coordinator.devices.totals import scan as scan_module
 from sparsefed.coordinator.devices.totals import scanner as scanner_module
 from sparsefed.coordinator.devices.totals.activity import Activity, DeviceState
 from sparsefed.coordinator.devices.totals.classification import DeviceClassifier
+from sparsefed.coordinator.devices.totals.device_ids import read_device_ids
 from sparsefed.coordinator.devices.totals.directory import DeviceDirectory, fold_text
 from sparsefed.coordinator.devices.totals.scanner import FleetScanner
 from sparsefed.operations import device_search
@@ -103,6 +106,7 @@ async def test_status_follows_from_the_record(fleet):
 async def test_compiled_scan_equals_the_scan_in_python(fleet, monkeypatch):
     expected = describe_scan(await FleetScanner(fleet.context).scan(fleet.view))
     monkeypatch.setattr(scanner_module, "COMPILED_DEVICE_COUNT", 0)
+    monkeypatch.setattr(scanner_module, "_COMPILED_PAGE_SIZE", 700)
 
     assert describe_scan(await FleetScanner(fleet.context).scan(fleet.view)) == expected
     assert set(Activity) - expected[0].total.activities.keys() == {Activity.PAUSED}
@@ -157,13 +161,32 @@ async def test_index_finds_and_counts_the_devices_with_each_condition(fleet):
                 assert (counts[site] if site else counts.total()) == len(expected_numbers)
 
 
+def create_table(directory, device_ids):
+    values = [encode_record(DeviceRecord(Enrollment(item, "site", 128, 0))) for item in device_ids]
+    (table := RecordTable(directory)).discard()
+    table.load_chunk(Rows(list(range(len(values))), [1] * len(values), values))
+    table.finish_loading(Position(0, 1, 1), {})
+    return table
+
+
+def test_ids_are_read_without_decoding_unless_one_is_damaged(tmp_path, monkeypatch):
+    ids = ["a", "b" * 31, "c" * 32, "ü" * 40]
+    table = create_table(tmp_path, ids)
+    with monkeypatch.context() as patch:
+        patch.setattr(table, "read_rows", Mock(side_effect=AssertionError))
+        assert read_device_ids(table, range(9)) == [item.encode() for item in ids]
+
+    (tmp_path / "slots").write_bytes((tmp_path / "slots").read_bytes().replace(b"bbb", b"bBb"))
+    with pytest.raises(TableDamagedError):
+        read_device_ids(table, range(9))
+
+
 @given(st.lists(st.lists(TEXTS, min_size=1), min_size=1, max_size=3), TEXTS)
-def test_part_of_an_id_matches_like_a_substring(chunks, text):
+def test_part_of_an_id_matches_like_a_substring(tmp_path_factory, chunks, text):
     directory = DeviceDirectory()
+    table = create_table(tmp_path_factory.mktemp("table"), [item for ids in chunks for item in ids])
     for ids in chunks:
-        records = [DeviceRecord(Enrollment(device_id, "site", 128, 0)) for device_id in ids]
-        rows = [(1, encode_record(record)) for record in records]
-        directory.add_ids(Mock(read_rows=Mock(return_value=rows)), len(ids))
+        directory.add_ids(table, len(ids))
 
     expected = [text.casefold() in device_id.casefold() for ids in chunks for device_id in ids]
     assert directory.match_ids(text).tolist() == expected

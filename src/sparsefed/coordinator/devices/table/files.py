@@ -239,6 +239,9 @@ class TableFiles:
             is_wrong |= (stored != earlier_checksums) & (stored != checksums)
         return rows, all_numbers[is_wrong].tolist()
 
+    def read_slots(self, numbers: range) -> bytes:
+        return self._slots.read(numbers.start * SLOT_BYTES, len(numbers) * SLOT_BYTES)
+
     def _decode_header(self, data: bytes) -> Header | None:
         last_data, header = self._last_header
         if data != last_data:

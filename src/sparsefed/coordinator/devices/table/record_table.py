@@ -47,6 +47,7 @@ from sparsefed.coordinator.devices.table.shared_memory import (
 from sparsefed.coordinator.devices.table.slots import (
     ROW_DTYPE,
     StoredRecord,
+    get_inline_values,
     join_rows,
     pack_records,
     sum_checksums,
@@ -160,6 +161,10 @@ class RecordTable:
             )
 
         return self._read(read) if numbers else np.empty(0, ROW_DTYPE)
+
+    def read_unverified_values(self, numbers: range) -> NDArray[np.uint8]:
+        """Return the 280 bytes after each record's summary row. They may be damaged or old."""
+        return get_inline_values(self._open_loaded()[0].files.read_slots(numbers))
 
     def read_outcomes(self, batch_ids: Sequence[int]) -> list[list[int] | None]:
         """Return the numbers whose write was lost, or None for an unknown batch."""

@@ -98,6 +98,10 @@ def join_rows(records: Sequence[StoredRecord]) -> NDArray[Any]:
     return np.frombuffer(b"".join([record[0] for record in records]), ROW_DTYPE)
 
 
+def get_inline_values(slots: bytes) -> NDArray[np.uint8]:
+    return np.frombuffer(slots, np.uint8).reshape(-1, SLOT_BYTES)[:, _HEAD.size :]
+
+
 def get_value_checksums(rows: Sequence[bytes]) -> NDArray[np.uint32]:
     return np.frombuffer(b"".join(rows), ROW_DTYPE)["value_checksum"]
 

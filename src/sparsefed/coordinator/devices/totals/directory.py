@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from sparsefed.coordinator.devices.records import Enrollment, decode_enrollment
 from sparsefed.coordinator.devices.summary_row import REVOKED, hash_site
 from sparsefed.coordinator.devices.table import RecordTable
+from sparsefed.coordinator.devices.totals.device_ids import SEPARATOR, read_device_ids
 from sparsefed.coordinator.devices.totals.kernel import REPLACED_SITE
 
 # Unicode has no decomposition for these letters.
@@ -16,7 +17,6 @@ _BASE_LETTERS = str.maketrans(
     {"\N{LATIN SMALL LETTER DOTLESS I}": "i", "ø": "o", "ł": "l", "đ": "d", "ð": "d", "ħ": "h"}
     | {"æ": "ae", "œ": "oe", "þ": "th"}
 )
-_SEPARATOR = b"\xff"  # UTF-8 never has this byte.
 
 
 class DeviceDirectory:
@@ -53,9 +53,10 @@ class DeviceDirectory:
 
     def add_ids(self, table: RecordTable, count: int) -> None:
         """Read the next `count` IDs. Only a search for a part of an ID needs them."""
-        numbers = range(self.id_count, self.id_count + count)
-        ids = [_encode_text(item.device_id) for item in _read_enrollments(table, numbers)]
-        self._id_chunks.append(_SEPARATOR.join(ids))
+        ids = read_device_ids(table, range(self.id_count, self.id_count + count))
+        if not b"".join(ids).isascii():
+            ids = [_encode_text(item.decode()) for item in ids]
+        self._id_chunks.append(SEPARATOR.join(ids).lower())
         self.id_count += len(ids)
 
     def match_ids(self, text: str) -> NDArray[np.bool_]:
@@ -109,16 +110,16 @@ def _encode_text(text: str) -> bytes:
     return fold_text(text).encode(errors="replace")
 
 
-def _read_enrollments(table: RecordTable, numbers: range | list[int]) -> list[Enrollment]:
+def _read_enrollments(table: RecordTable, numbers: list[int]) -> list[Enrollment]:
     return [decode_enrollment(row[1]) for row in table.read_rows(numbers) if row] if numbers else []
 
 
 def _match_pattern(chunk: bytes, pattern: bytes) -> NDArray[np.bool_]:
-    matches = np.full(chunk.count(_SEPARATOR) + 1, not pattern)
+    matches = np.full(chunk.count(SEPARATOR) + 1, not pattern)
     if pattern and pattern in chunk:
         ids = np.frombuffer(chunk, np.uint8)
         is_match = np.ones(len(ids) - len(pattern) + 1, np.bool_)
         for offset, byte in enumerate(pattern):
             is_match &= ids[offset : offset + len(is_match)] == byte
-        matches[np.flatnonzero(ids == _SEPARATOR[0]).searchsorted(np.flatnonzero(is_match))] = True
+        matches[np.flatnonzero(ids == SEPARATOR[0]).searchsorted(np.flatnonzero(is_match))] = True
     return matches

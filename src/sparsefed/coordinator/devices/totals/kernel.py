@@ -331,6 +331,19 @@ def create_counters(site_count: int, device_count: int) -> Counters:
     )
 
 
+def merge_counters(counters: Counters, others: Counters, site_count: int) -> None:
+    """Add `others` to `counters`, which shares the arrays by device with it."""
+    size = (_TIER_COUNT + site_count) * COLUMN_COUNT
+    sums, other_sums = (item.sums[:size].reshape(-1, COLUMN_COUNT) for item in (counters, others))
+    maximums = np.maximum(sums[:, MAXIMUM_USED_BYTES], other_sums[:, MAXIMUM_USED_BYTES])
+    sums += other_sums
+    sums[:, MAXIMUM_USED_BYTES] = maximums
+    counters.fleet[:] += others.fleet
+    counters.histograms[:] += others.histograms
+    for index, select in ((MAXIMUM_SHARE, max), (FIRST_REPORT_TIME, min)):
+        counters.extremes[index] = select(counters.extremes[index], others.extremes[index])
+
+
 def slice_counters(counters: Counters, start: int, stop: int) -> Counters:
     return counters._replace(
         conditions=counters.conditions[start:stop],

@@ -4,13 +4,14 @@ Counts and sums are exact, but for `pack_byte_count`. What needs a Python object
 from a sample: the whole fleet, or beyond `SAMPLE_SIZE` devices the same pseudorandom ones.
 """
 
+import copy
 import itertools
 import math
 import operator
 from collections import Counter, defaultdict
 from collections.abc import Collection
 from functools import cached_property
-from typing import Any
+from typing import Any, Self
 
 import numpy as np
 from msgspec.structs import replace
@@ -111,6 +112,23 @@ class FleetScan:
             start + indices,
             rows.take(indices)[_SAMPLE_FIELDS],
         )
+
+    def create_part(self) -> Self:
+        """Return a scan to which another thread can add other devices, until `merge_part`."""
+        part, empty = copy.copy(self), kernel.create_counters(0, 0)
+        names = "sums", "fleet", "extremes", "histograms"
+        part._counters = self._counters._replace(**{name: getattr(empty, name) for name in names})
+        part._agent_versions, part._samples = Counter(), []
+        return part
+
+    def merge_part(self, part: Self) -> None:
+        self._add_new_sites()
+        part._add_new_sites()
+        kernel.merge_counters(self._counters, part._counters, len(self._site_rules))
+        self._agent_versions += part._agent_versions
+        self._add_idle_times(part._idle_times)
+        sample = np.concatenate(self._samples + part._samples)
+        self._samples = [sample[np.argsort(sample["number"])]]
 
     def prepare_kernel(self, add_rows: kernel.Kernel) -> None:
         """Call `add_rows` without rows, which compiles it."""

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+from collections import deque
 from collections.abc import Callable
 from functools import partial
 from typing import Any, TypeVar
@@ -98,7 +99,7 @@ class FleetScanner:
     async def read_ids(self, scan: FleetScan) -> None:
         """Let `scan.index` search all IDs. Each is read only once."""
         directory = scan.directory
-        while (count := min(scan.device_count - directory.id_count, 4 * _PAGE_SIZE)) > 0:
+        while (count := min(scan.device_count - directory.id_count, 16 * _PAGE_SIZE)) > 0:
             await self._read_table(directory, partial(directory.add_ids, count=count))
 
     async def _add_devices(self, scan: FleetScan, page_size: int, add_rows: kernel.Kernel) -> None:
@@ -106,18 +107,21 @@ class FleetScanner:
             rows = table.read_summaries(range(start, min(start + page_size, scan.device_count)))
             return rows, scan.directory.find_sites(table, start, rows)
 
-        adding: asyncio.Future[None] | None = None
-        for start in range(0, scan.device_count, page_size):
+        # The compiled kernel releases the GIL, and takes over twice as long as reading a page.
+        parts = [] if add_rows is kernel.add_rows_in_python else [scan, scan.create_part()]
+        additions: deque[asyncio.Future[None]] = deque()
+        for index, start in enumerate(range(0, scan.device_count, page_size)):
             rows, sites = await self._read_table(scan.directory, partial(read_page, start=start))
-            if adding:
-                await adding
-            if add_rows is kernel.add_rows_in_python:
+            if not parts:
                 scan.add_rows(start, rows, sites, add_rows)
-            else:  # It releases the GIL, so the next page is read meanwhile.
-                add_page = partial(scan.add_rows, start, rows, sites, add_rows)
-                adding = asyncio.get_running_loop().run_in_executor(None, add_page)
-        if adding:
-            await adding
+                continue
+            if len(additions) == len(parts):
+                await additions.popleft()
+            add_page = partial(parts[index % len(parts)].add_rows, start, rows, sites, add_rows)
+            additions.append(asyncio.get_running_loop().run_in_executor(None, add_page))
+        await asyncio.gather(*additions)
+        for part in parts[1:]:
+            scan.merge_part(part)
 
     async def _read_table(
         self, directory: DeviceDirectory, read: Callable[[RecordTable], ResultT]
