@@ -218,7 +218,8 @@ async def test_default_recipe_of_0_2_0_is_replaced_and_training_continues(
     control = replace(control, settings=settings, plan=replace(control.plan, recipe=recipe))
     await context.metadata.transact({}, encode_control(control))
     await harness.run_round()
-    puts = {CONTROL_KEY: encode_value(EarlierControl(**asdict(control)))}
+    fields = {k: v for k, v in asdict(control).items() if k in EarlierControl.__struct_fields__}
+    puts = {CONTROL_KEY: encode_value(EarlierControl(**fields))}
     await context.metadata.transact({}, puts, list(map(get_key_range, encode_control(control))))
     with pytest.raises(MetadataUnavailableError, match="not been migrated"):
         await harness.read_view()

@@ -106,7 +106,7 @@ def _inject_flash_errors() -> None:
     mock.patch("os.fdatasync", sync_unreliably).start()
     mock.patch("os.fsync", sync_unreliably).start()
     mock.patch.object(DirectoryStorage, "open", open_unreliably).start()
-    mock.patch("sparsefed.device.service._RETRY_SECONDS", 0.2).start()
+    mock.patch("sparsefed.device.runner._RETRY_SECONDS", 0.2).start()
 
 
 def main() -> None:

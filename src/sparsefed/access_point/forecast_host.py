@@ -9,6 +9,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from sparsefed.access_point.fault_log import FaultLog
+from sparsefed.access_point.forecast_file import ForecastFile
 from sparsefed.access_point.forecast_stream import ForecastStream
 from sparsefed.access_point.guarded_predictor import create_history
 from sparsefed.access_point.heap import compute_row_limit, has_spare_memory
@@ -21,12 +22,13 @@ from sparsefed.access_point.width.control import WidthControl
 from sparsefed.access_point.width.widening_file import WideningFile
 from sparsefed.device.agent import Agent
 from sparsefed.device.host import Host
-from sparsefed.files import delete_temporary_files, write_atomically
+from sparsefed.files import delete_temporary_files
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.forecasting.surge.flag import DEFAULT_FALSE_ALARMS_PER_DAY
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.faults import DeviceFault
+from sparsefed.protocol.models import DEFAULT_MODEL_NAME
 from sparsefed.protocol.surges import SurgeCounts
 from sparsefed.protocol.widening import Widening
 from sparsefed.samples.sample import SampleSource
@@ -36,7 +38,6 @@ from sparsefed.units import SECONDS_PER_DAY
 _POLL_INTERVAL_SECONDS = 0.5
 _CALIBRATION_TIME_SHARE = 0.5
 _FLEET_THRESHOLD_SECONDS = 2 * SECONDS_PER_DAY  # An older one no longer holds the false alarm rate.
-_FORECAST_FILE_MODE = 0o644  # The firmware can run as another user.
 
 
 class ForecastHost(Host):
@@ -54,10 +55,11 @@ class ForecastHost(Host):
         read_options: ReadOptions,
         output: TextOutput,
         busy_path: Path | None = None,
-        forecast_path: Path | None = None,
+        forecast_path: Path | ForecastFile | None = None,
         false_alarms_per_day: float = DEFAULT_FALSE_ALARMS_PER_DAY,
         is_reopened: bool = False,
         width_control: WidthControl | None = None,
+        model_name: str = DEFAULT_MODEL_NAME,
     ) -> None:
         self._config = config = ForecasterConfig.from_manifest(agent.manifest)
         self._fault_log = FaultLog(self.get_uptime)
@@ -93,13 +95,15 @@ class ForecastHost(Host):
         )
         self._output = output
         self._busy_path = busy_path
-        self._forecast_path = forecast_path
-        self._newest_line = self._saved_line = ""
+        self._model_name = model_name
+        self._file = (
+            ForecastFile(forecast_path) if isinstance(forecast_path, Path) else forecast_path
+        )
         self._next_poll_uptime = -math.inf
         self._was_usable = False
-        if forecast_path is not None:
+        if self._file is not None:
             with self._record_errors(DeviceFault.OUTPUT, "delete unfinished forecast files"):
-                delete_temporary_files(forecast_path)
+                delete_temporary_files(self._file.path)
 
     def is_busy(self) -> bool:
         # Path.exists raises an error for an unreadable directory.
@@ -192,7 +196,7 @@ class ForecastHost(Host):
         forecasts = []
         with self._record_errors(DeviceFault.OUTPUT, "compute a forecast"):
             forecasts = self.stream.poll(self.source.due_times)
-        records = [forecast.to_record() for forecast in forecasts]
+        records = [forecast.to_record() | {"model": self._model_name} for forecast in forecasts]
         if self._model.is_loaded and self._model.published_version != self._model.version:
             for record in records:
                 record["weights_version"] = self._model.published_version
@@ -206,15 +210,15 @@ class ForecastHost(Host):
                     self._fault_log.record_fault(DeviceFault.HOOK, error, error)
         with self._record_errors(DeviceFault.OUTPUT, "write a forecast"):
             for record in records:
-                self._newest_line = json.dumps(record) + "\n"
-                self._output.write(self._newest_line)
+                line = json.dumps(record) + "\n"
+                if self._file is not None:
+                    self._file.set_line(self._model_name, line)
+                self._output.write(line)
             if forecasts:
                 self._surge_counter.record_forecasts(self.source.get_telemetry(), forecasts)
         with self._record_errors(DeviceFault.OUTPUT, "write the forecast file"):
-            path, line = self._forecast_path, self._newest_line
-            if path is not None and line and (line != self._saved_line or not path.exists()):
-                write_atomically(path, [line.encode()], _FORECAST_FILE_MODE)
-                self._saved_line = line
+            if self._file is not None:
+                self._file.save_lines()
         with self._record_errors(DeviceFault.OUTPUT, "write forecasts to standard output"):
             self._output.flush()
         self.source.confirm_forecasts()

@@ -64,6 +64,12 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """True if a migration has changed the settings, until the leader plans again."""
     privacy: PrivacyPlan | None = None
     """Set if, and only if, the cluster has local differential privacy."""
+    budget_share: float = 1.0
+    """The part of `daily_bytes` that this plan spends. Other models have the rest."""
+
+    @property
+    def share_bytes(self) -> int:
+        return int(self.budget_share * self.daily_bytes)
 
     @property
     def rounds_per_day(self) -> float:
@@ -97,7 +103,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
         if shell >= self.count_trained_shells(version):
             return 0
         move_limit = self.shells[shell].move_limit / (self.wide_round_share if shell else 1)
-        downlink_factor = compute_downlink_factor(self.pace, self.fast_seconds, self.daily_bytes)
+        downlink_factor = compute_downlink_factor(self.pace, self.fast_seconds, self.share_bytes)
         boost = self.recipe.initial_move_boost / max(downlink_factor, 1)
         boost_versions = BOOST_SECONDS / self.round_seconds
 

@@ -53,6 +53,7 @@ from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.slack import (
     MINIMUM_CHANGED_DAILY_BYTES,
     MINIMUM_DAILY_BYTES,
+    compute_download_slack_bytes,
     compute_margin_bytes,
 )
 from sparsefed.protocol.tiers import TIERS, get_shell_count
@@ -82,6 +83,8 @@ def create_plan(
     If only `participant_counts` of them send updates, the automatic quorum and pace follow those.
     """
     settings.check_ranges()
+    if settings.budget_share is not None:
+        return _plan_share(manifest, settings, device_counts, participant_counts, pace)
     pace = pace if is_pace_automatic(settings) else Pace.NORMAL
     plan = _plan_fleet(manifest, settings, device_counts, pace)
     if participant_counts is None:
@@ -102,6 +105,30 @@ def _choose_quorum(settings: Settings, cohort_size: float, device_counts: Mappin
         cohort_size = count_version_updates(privacy, cohort_size, device_count)
     quorum = settings.quorum or math.floor(QUORUM_SHARE * cohort_size)
     return max(quorum, settings.minimum_update_count or 1)
+
+
+def _plan_share(
+    manifest: Manifest,
+    settings: Settings,
+    device_counts: Mapping[int, int],
+    participant_counts: Mapping[int, int] | None,
+    pace: Pace,
+) -> Plan:
+    """Return the plan that the model would have alone, with its share as the whole budget."""
+    share, minimum_tier = settings.budget_share or 1.0, settings.minimum_tier or 0
+    daily_bytes = settings.daily_bytes or get_default_daily_bytes(manifest.parameter_count)
+
+    def select_tiers(counts: Mapping[int, int]) -> dict[int, int]:
+        return {tier: count if tier >= minimum_tier else 0 for tier, count in counts.items()}
+
+    plan = create_plan(
+        manifest,
+        replace(settings, daily_bytes=max(int(share * daily_bytes), 1), budget_share=None),
+        select_tiers(device_counts),
+        participant_counts and select_tiers(participant_counts),
+        pace,
+    )
+    return replace(plan, daily_bytes=daily_bytes, budget_share=share)
 
 
 def _plan_fleet(
@@ -187,6 +214,9 @@ def check_upload_budget(plan: Plan, *, is_new_cluster: bool = False) -> None:
         )
     contact_bytes = math.ceil(compute_contact_bytes(plan.shells[0].upload_bytes))
     margin_bytes = compute_margin_bytes(plan.daily_bytes)
+    if plan.budget_share < 1:  # Each share must leave the slack of the whole budget.
+        margin_bytes = compute_download_slack_bytes(plan.daily_bytes)
+        plan = replace(plan, daily_bytes=plan.share_bytes)
     if contact_bytes + margin_bytes > plan.daily_bytes:
         raise InputError(
             f"daily_bytes {plan.daily_bytes:,} does not pay for one contact: "

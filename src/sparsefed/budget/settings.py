@@ -54,6 +54,10 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     """Whether a device has one randomized update a year, instead of one in its life."""
     minimum_update_count: int | None = None
     """No version with fewer updates is served or exported."""
+    budget_share: float | None = None
+    """The model's guaranteed part of `daily_bytes`. The default model has what the others leave."""
+    minimum_tier: int | None = None
+    """Devices of smaller tiers do not get the model. Only an added model has one."""
 
     def get_recipe(self) -> Recipe:
         return self.recipe or PRESETS[self.preset]
@@ -72,6 +76,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         for name, (value, maximum) in limits.items():
             if value is not None and not 1 <= value <= maximum:
                 raise InputError(f"{name} must be between 1 and {maximum:,}, not {value}")
+        if self.budget_share is not None and not 0 < self.budget_share <= 1:
+            raise InputError(f"budget_share must be between 0 and 1, not {self.budget_share}")
         if len(addresses := self.device_addresses or ()) > MAXIMUM_ANNOUNCED_COUNT:
             raise InputError(f"at most {MAXIMUM_ANNOUNCED_COUNT} device addresses can be announced")
         for address in addresses:

@@ -137,9 +137,10 @@ def compute_minimum_site_bytes(manifest: Manifest, plan: Plan) -> int:
         has_slack = size - compute_download_slack_bytes(size, is_gateway=False) >= response_bytes
         return has_slack and size - compute_margin_bytes(size) >= contact_bytes
 
-    return bisect.bisect_left(
-        range(plan.daily_bytes), True, MINIMUM_CHANGED_DAILY_BYTES, key=is_sufficient
+    share_bytes = bisect.bisect_left(
+        range(plan.share_bytes), True, MINIMUM_CHANGED_DAILY_BYTES, key=is_sufficient
     )
+    return math.ceil(share_bytes / plan.budget_share)
 
 
 def check_site_budgets(sites: Mapping[str, SiteSettings], minimum_bytes: int) -> None:

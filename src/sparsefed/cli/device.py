@@ -11,7 +11,9 @@ from dataclasses import fields
 from functools import partial
 from pathlib import Path
 
+from sparsefed.access_point.added_forecasters import AddedForecasters
 from sparsefed.access_point.failed_start import FailedStartHost
+from sparsefed.access_point.forecast_file import ForecastFile
 from sparsefed.access_point.forecast_host import ForecastHost
 from sparsefed.access_point.heap import collect_garbage, limit_heap_growth
 from sparsefed.access_point.output import NonBlockingOutput
@@ -83,6 +85,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="also keep the newest forecast in this file, which is replaced atomically",
     )
     parser.add_argument(
+        "--all-models",
+        action="store_true",
+        help="also write the lines of the models from 'add-model', to both outputs",
+    )
+    parser.add_argument(
         "--false-alarms-per-day",
         type=float,
         default=DEFAULT_FALSE_ALARMS_PER_DAY,
@@ -100,9 +107,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    forecast_path = arguments.forecast_file
-    if forecast_path is not None:
-        forecast_path = resolve_output_file(forecast_path, "--forecast-file")
+    forecast_file = None
+    if arguments.forecast_file is not None:
+        forecast_file = ForecastFile(
+            resolve_output_file(arguments.forecast_file, "--forecast-file")
+        )
     if not 0 < arguments.false_alarms_per_day <= MAXIMUM_FALSE_ALARMS_PER_DAY:
         raise InputError(
             f"--false-alarms-per-day must be above 0 and at most {MAXIMUM_FALSE_ALARMS_PER_DAY:g}, "
@@ -131,7 +140,7 @@ def run_command(arguments: argparse.Namespace) -> int:
                 options,
                 output,
                 arguments.busy_file,
-                forecast_path,
+                forecast_file,
                 arguments.false_alarms_per_day,
                 is_reopened=has_started,
                 width_control=width_control,
@@ -141,10 +150,25 @@ def run_command(arguments: argparse.Namespace) -> int:
         has_started = True
         return host
 
+    def open_added_telemetry() -> Path | SampleSource:
+        return (
+            telemetry.create_copy()
+            if isinstance(telemetry, SampleStream)
+            else _open_telemetry(arguments, options)
+        )
+
+    models = AddedForecasters(
+        open_added_telemetry,
+        options,
+        output if arguments.all_models else None,
+        forecast_file if arguments.all_models else None,
+        arguments.busy_file,
+        arguments.false_alarms_per_day,
+    )
     with open_width_control(arguments) as width_control:
         while True:
             with contextlib.suppress(EnrollmentChanged):
-                _run_device(arguments.enrollment_directory, create_host, proxy)
+                _run_device(arguments.enrollment_directory, create_host, proxy, models)
 
 
 def _open_telemetry(arguments: argparse.Namespace, options: ReadOptions) -> Path | SampleSource:
@@ -174,13 +198,14 @@ def _run_device(
     directory: Path,
     create_host: Callable[[Agent], ForecastHost | FailedStartHost],
     proxy: Proxy | None,
+    models: AddedForecasters,
 ) -> None:
     with open_agent(directory, create_host=create_host, proxy=proxy) as agent:
         host = create_host(agent)
         if isinstance(host, FailedStartHost):
             run_agent(agent, host, host, proxy)
         try:
-            run_agent(agent, host.forecaster, host, proxy)
+            run_agent(agent, host.forecaster, host, proxy, models)
         finally:
             host.save_state()
 

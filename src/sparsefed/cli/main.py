@@ -26,6 +26,8 @@ OPERATOR_COMMANDS = {
     "tag": "Name a version, and retain it until the tag is deleted.",
     "rollout": "Try a version on a share of the devices, or show what the gate has decided.",
     "replace-model": "Move the running fleet to another model.",
+    "add-model": "Train another model on the same fleet, within the same budget.",
+    "remove-model": "Delete an added model, and return its share of the budget.",
     "export": "Write a version and width as a safetensors file.",
     "backup": "Write a consistent backup of a running cluster to one file.",
     "restore": "Load a backup into a running, empty cluster.",

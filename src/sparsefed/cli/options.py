@@ -9,6 +9,7 @@ from pathlib import Path
 from sparsefed.cluster.config.cluster_config import create_operator_client, load_config
 from sparsefed.errors import InputError
 from sparsefed.operations.client import OperatorClient
+from sparsefed.protocol.models import DEFAULT_MODEL_NAME
 
 SETTING_OPTIONS: dict[str, tuple[Callable[[str], float], str]] = {
     "quorum": (int, "the fewest updates that a version is built from"),
@@ -59,7 +60,18 @@ def add_config_argument(parser: argparse.ArgumentParser, is_required: bool = Tru
     )
 
 
+def add_model_name_argument(parser: argparse.ArgumentParser) -> None:
+    """Add `--model`. Every request of the client from `connect_operator` then concerns it."""
+    parser.add_argument(
+        "--model",
+        default=DEFAULT_MODEL_NAME,
+        metavar="NAME",
+        help="a model from 'add-model' (default: the cluster's first one, named %(default)s)",
+    )
+
+
 def connect_operator(arguments: argparse.Namespace) -> OperatorClient:
     if arguments.config is None:
         raise InputError(f"--config or ${_CONFIG_VARIABLE} is required")
-    return create_operator_client(load_config(arguments.config), _RETRY_SECONDS)
+    client = create_operator_client(load_config(arguments.config), _RETRY_SECONDS)
+    return client.select_model(getattr(arguments, "model", DEFAULT_MODEL_NAME))

@@ -22,6 +22,7 @@ from sparsefed.model.manifest import Manifest
 from sparsefed.model.weights import FlatWeights
 from sparsefed.protocol.credentials import Credential
 from sparsefed.protocol.messages import (
+    DEFAULT_MODEL_ID,
     Assignment,
     CheckIn,
     Identity,
@@ -61,7 +62,9 @@ class Agent:
         initial_weights: FlatWeights | None = None,
         prepare_storage: Callable[[], None] | None = None,
         file_digest: bytes | None = None,
+        model_id: int = DEFAULT_MODEL_ID,
     ) -> None:
+        self.model_id = model_id
         self.file_digest = file_digest
         self.credential = credential
         self.manifest = manifest
@@ -118,12 +121,14 @@ class Agent:
             fingerprint=compute_fingerprint(self.head.get_identity()),
             agent_version=VERSION_CODE,
             serving_version=self.model.published_version if self.model.assignment else None,
+            model_id=self.model_id,
         )
 
     def create_upload_header(self) -> UpdateHeader | None:
         """Return the message that precedes the payload of the pending update, if there is one."""
         fingerprint = compute_fingerprint(replace(self.head.get_identity(), checksums=()))
-        return self.updates.pending and replace(self.updates.pending, fingerprint=fingerprint)
+        pending = self.updates.pending
+        return pending and replace(pending, fingerprint=fingerprint, model_id=self.model_id)
 
     def receive_mismatch(self, identity: Identity, reply: Reply) -> None:
         """Relate the updates to the history of `identity`. Raise IdentityError for a past one."""

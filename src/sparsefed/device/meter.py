@@ -7,13 +7,17 @@ day that they could belong to, until a reply dates them or a full day of uptime 
 
 Wrong clocks on the nodes can end a day early. The uptime is exact until a reboot, so the meter then
 *holds* the bytes of that day until the end that its first reply named.
+
+With several models, the meter also counts each added model's bytes, and the rest are the default
+model's. It withholds from the selected model what the others have not yet spent of their shares.
 """
 
 import functools
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
+from itertools import starmap
 from pathlib import Path
 
 from sparsefed.device.observer import Observer
@@ -22,7 +26,7 @@ from sparsefed.device.state.budget import BudgetFile
 from sparsefed.device.state.state_files import load_record, overwrite_record
 from sparsefed.device.state.storage import DirectoryStorage, StateStorage
 from sparsefed.protocol.credentials import Credential
-from sparsefed.protocol.messages import Reason, Reply, Verdict
+from sparsefed.protocol.messages import DEFAULT_MODEL_ID, Reason, Reply, Verdict
 from sparsefed.protocol.slack import compute_margin_bytes
 from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
 
@@ -55,6 +59,12 @@ class _Usage:
 
 
 @dataclass(frozen=True, slots=True)
+class _ModelUsage:
+    model_id: int
+    size: int
+
+
+@dataclass(frozen=True, slots=True)
 class _BootTime:
     boot_id: str
     host_uptime: float
@@ -77,6 +87,7 @@ class MeterState:
     earliest_end_uptime: float = 0.0
     """Before this uptime, the day cannot have ended. 0 if no reply in this boot has shown that."""
     held: tuple[_Usage, ...] = ()
+    added_usages: tuple[_ModelUsage, ...] = ()
 
     @property
     def dated_expiry(self) -> float:
@@ -85,6 +96,11 @@ class MeterState:
     def count_carried_bytes(self, uptime: float) -> int:
         """Return the bytes that also count toward a later day."""
         return sum(usage.size for usage in self.undated + self.held if usage.expiry > uptime)
+
+    def count_added_bytes(self, uptime: float) -> dict[int, int]:
+        """No count exceeds the total, so each falls to about 0 when the day ends."""
+        total_bytes = self.count_spent_bytes(uptime)
+        return {usage.model_id: min(usage.size, total_bytes) for usage in self.added_usages}
 
     def count_spent_bytes(self, uptime: float) -> int:
         dated_bytes = self.dated_bytes if uptime < self.dated_expiry else 0
@@ -156,6 +172,8 @@ class WireMeter:
         self._state = replace(self._state, earliest_end_uptime=earliest_end)
         self._get_uptime: Callable[[], float] = lambda: get_uptime() + boot_offset
         self._reserved_bytes = self._separate_bytes = 0
+        self._model_id = DEFAULT_MODEL_ID
+        self._shares: Mapping[int, float] = {}
         # A reboot hides an unknown time, so only a reply in this boot can date bytes.
         self._is_synchronized = False
         if stored_state is None:
@@ -174,6 +192,24 @@ class WireMeter:
     def is_day_running(self) -> bool:
         """Return whether the uptime proves that `day` has not ended, whatever a reply says."""
         return self._get_uptime() < self._state.earliest_end_uptime
+
+    def select_model(self, model_id: int, shares: Mapping[int, float]) -> None:
+        """Count later bytes for `model_id`. `shares` are the guarantees that hold, by model ID."""
+        self._model_id, self._shares = model_id, shares
+
+    def get_share_bytes(self) -> int:
+        """Return the part of the budget that no other model has a claim to."""
+        shares = (share for model_id, share in self._shares.items() if model_id != self._model_id)
+        return max(int((1 - sum(shares)) * self.daily_bytes), 1)
+
+    def get_withheld_bytes(self) -> int:
+        """Return what is kept for the other models, beyond `get_unavailable_bytes`."""
+        return self._count_withheld_bytes(self._get_uptime())
+
+    def get_remaining_seconds(self) -> float:
+        """Return an upper bound on the rest of the day, which is infinite if it is unknown."""
+        seconds = self._state.day_end_uptime - self._get_uptime()
+        return seconds if self._is_synchronized and seconds > 0 else math.inf
 
     def get_spent_bytes(self) -> int:
         """Return an upper bound on the committed wire bytes of the current day."""
@@ -295,6 +331,11 @@ class WireMeter:
             held.append(_Usage(earliest_end - _UNDATED_SECONDS, size))
         if reply.day != self.day or not earliest_end:
             earliest_end = day_end - _CLOCK_TOLERANCE_SECONDS if self._is_synchronized else 0.0
+        added_usages = tuple(
+            usage
+            for usage in self._state.added_usages
+            if reply.day == self.day or usage.model_id in self._shares
+        )
         self._state = MeterState(
             reply.day,
             reply.daily_bytes,
@@ -303,6 +344,7 @@ class WireMeter:
             dated_bytes,
             earliest_end_uptime=earliest_end,
             held=tuple(held),
+            added_usages=added_usages,
         )
         if is_spent:
             self.save()  # Before the agent acts on the reply, which removes the proof.
@@ -341,6 +383,11 @@ class WireMeter:
 
     def _add_usage(self, size: int, duration_seconds: float) -> MeterState:
         state, now = self._state, self._get_uptime()
+        if self._model_id or state.added_usages:
+            counts = state.count_added_bytes(now)
+            if self._model_id:
+                counts[self._model_id] = counts.get(self._model_id, 0) + size
+            state = replace(state, added_usages=tuple(starmap(_ModelUsage, counts.items())))
         latest_uptime = now + duration_seconds + _CLOCK_TOLERANCE_SECONDS
         if size == 0 or (self._is_synchronized and latest_uptime < state.day_end_uptime):
             return replace(state, uptime=now, dated_bytes=state.dated_bytes + size)
@@ -358,8 +405,21 @@ class WireMeter:
         if self._is_recovery_due(uptime):
             grant_count = math.floor(uptime / self._get_grant_seconds())
             held_bytes = max(held_bytes - grant_count * _RECOVERY_EXCHANGE_BYTES, 0)
-        held_bytes += self._separate_bytes
+        held_bytes += self._separate_bytes + self._count_withheld_bytes(uptime)
         return self.daily_bytes - held_bytes - self._state.count_spent_bytes(uptime)
+
+    def _count_withheld_bytes(self, uptime: float) -> int:
+        if not self._shares or self._is_recovery_due(uptime):
+            return 0
+        counts = self._state.count_added_bytes(uptime)
+        total_bytes = self._state.count_spent_bytes(uptime)
+        counts[DEFAULT_MODEL_ID] = max(total_bytes - sum(counts.values()), 0)
+        usable_bytes = self.daily_bytes - compute_recovery_bytes(self.daily_bytes)
+        return sum(
+            max(int(share * usable_bytes) - counts.get(model_id, 0), 0)
+            for model_id, share in self._shares.items()
+            if model_id != self._model_id
+        )
 
     def _get_grant_seconds(self) -> float:
         """Return the uptime that pays for one recovery exchange, at the reserve's daily rate.

@@ -1,6 +1,7 @@
 """Notifications from the agent, for logs and for the audit."""
 
 import logging
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -77,15 +78,27 @@ class Observer:
         """The device discarded the content of the state file `name`."""
 
 
+class _ModelLogger(logging.LoggerAdapter[logging.Logger]):
+    def process(self, msg: Any, kwargs: Any) -> tuple[str, Any]:
+        return f"model {(self.extra or {})['model']}: {msg}", kwargs
+
+
 class LoggingObserver(Observer):
     """Writes to the standard `logging` module what explains a device's behavior."""
+
+    _logger: logging.Logger | _ModelLogger = _logger
+
+    def __init__(self, model_name: str | None = None) -> None:
+        """`model_name` starts each message of an added model."""
+        if model_name:
+            self._logger = _ModelLogger(_logger, {"model": model_name})
 
     def record_reply(self, message: CheckIn | UpdateHeader, reply: Reply) -> None:
         if reply.verdict is not None:
             verdict, reason = reply.verdict.name.lower(), reply.verdict_reason.name.lower()
-            _logger.info("update %d is %s (reason: %s)", reply.sequence, verdict, reason)
+            self._logger.info("update %d is %s (reason: %s)", reply.sequence, verdict, reason)
         if isinstance(message, CheckIn):
-            _logger.info(
+            self._logger.info(
                 "checked in at version %d: action %s (reason: %s), %d bytes to download, "
                 "next check-in in %.0f s",
                 reply.head_version,
@@ -96,15 +109,15 @@ class LoggingObserver(Observer):
             )
 
     def record_failure(self, message: CheckIn | UpdateHeader | None, error: Exception) -> None:
-        _logger.warning("the contact failed: %s", error)
+        self._logger.warning("the contact failed: %s", error)
 
     def record_budget_wait(self, seconds: float) -> None:
-        _logger.info("the daily budget is spent; it renews within %.0f s", seconds)
+        self._logger.info("the daily budget is spent; it renews within %.0f s", seconds)
 
     def record_insufficient_budget(
         self, daily_bytes: int, required_bytes: int, is_gateway: bool
     ) -> None:
-        _logger.error(
+        self._logger.error(
             "the device makes no contact: with the retransmissions after a link failure, one%s can "
             "take %d bytes, and the daily budget is %d; raise daily_bytes, enroll the device "
             "again, and delete its files 'budget' and 'state/meter'",
@@ -117,23 +130,23 @@ class LoggingObserver(Observer):
         _logger.info("randomized a change with epsilon %g; the allowance is spent", epsilon)
 
     def record_dropped_change(self, cause: str) -> None:
-        _logger.warning("dropped a local change: %s", cause)
+        self._logger.warning("dropped a local change: %s", cause)
 
     def record_update(self, header: UpdateHeader, payload: bytes) -> None:
         if not payload:  # The codec omits zeros.
-            _logger.warning(
+            self._logger.warning(
                 "update %d is zero, so the model learns nothing from it: 'train' must change "
                 "'weights' in place, and the initial weights need nonzero gradients",
                 header.sequence,
             )
 
     def record_late_acknowledgement(self, sequence: int) -> None:
-        _log_acknowledgement(sequence)
+        self._log_acknowledgement(sequence)
 
     def record_activation(
         self, version: int, shell_count: int, lattice: NDArray[np.signedinteger]
     ) -> None:
-        _logger.info("activated version %d with %d shells", version, shell_count)
+        self._logger.info("activated version %d with %d shells", version, shell_count)
 
     def record_serving(
         self, number: int, version: int, shell_count: int, lattice: NDArray[np.signedinteger]
@@ -143,22 +156,21 @@ class LoggingObserver(Observer):
         )
 
     def record_epoch(self, epoch_id: int) -> None:
-        _logger.info("the cluster is in epoch %d", epoch_id)
+        self._logger.info("the cluster is in epoch %d", epoch_id)
 
     def record_retirement(
         self, residual: NDArray[np.int32], acknowledged_update: UpdateHeader | None
     ) -> None:
         if acknowledged_update is not None:
-            _log_acknowledgement(acknowledged_update.sequence)
-        _logger.info(
+            self._log_acknowledgement(acknowledged_update.sequence)
+        self._logger.info(
             "the model is replaced; retired its residual of %d nonzero values with the sum %d",
             np.count_nonzero(residual),
             residual.sum(dtype=np.int64),
         )
 
     def record_state_loss(self, name: str, cause: str) -> None:
-        _logger.warning("lost the state file %r: %s", name, cause)
+        self._logger.warning("lost the state file %r: %s", name, cause)
 
-
-def _log_acknowledgement(sequence: int) -> None:
-    _logger.info("update %d is acknowledged (reason: none)", sequence)
+    def _log_acknowledgement(self, sequence: int) -> None:
+        self._logger.info("update %d is acknowledged (reason: none)", sequence)

@@ -2,10 +2,11 @@
 
 import bisect
 import dataclasses
+import logging
 import math
 import os
 import random
-from collections.abc import Generator, Iterator
+from collections.abc import Callable, Generator, Iterator
 from http import HTTPStatus
 
 from sparsefed.compression.update import bound_update_bytes
@@ -21,6 +22,7 @@ from sparsefed.device.host import Host
 from sparsefed.device.http_response import Response
 from sparsefed.device.meter import BudgetExhaustedError, WireMeter, generate_save_intervals
 from sparsefed.device.metered_socket import estimate_wire_bytes
+from sparsefed.device.models.peers import Peers
 from sparsefed.device.privacy.guard import PrivacyGuard
 from sparsefed.device.privacy.randomizer import RandomSource
 from sparsefed.device.reporter import Reporter
@@ -57,7 +59,10 @@ _DOWNLOAD_CHUNK_BYTES = 1 << 18
 _MINIMUM_UPLOAD_SECONDS = 1.0
 _MAXIMUM_PRIVATE_TRAINING_SECONDS = 120.0
 _PERMANENT_STATUS_SECONDS = 900.0
-_PERMANENT_STATUSES = (HTTPStatus.UNAUTHORIZED, HTTPStatus.UPGRADE_REQUIRED)
+_PERMANENT_STATUSES = (HTTPStatus.UNAUTHORIZED, HTTPStatus.UPGRADE_REQUIRED, HTTPStatus.GONE)
+# Bounds the contacts of a reboot loop that restores the whole disk, which no file can reveal.
+_MINIMUM_UPTIME_SECONDS = 60.0
+_RETRY_SECONDS = 60.0
 _EXCHANGE_ERRORS = (
     OSError,
     DecodeError,
@@ -66,6 +71,9 @@ _EXCHANGE_ERRORS = (
     IdentityError,
     UnusableModelError,
 )
+
+
+_logger = logging.getLogger(__name__)
 
 
 class Runner:
@@ -81,6 +89,8 @@ class Runner:
         renewal: CredentialRenewal | None = None,
         address_storage: StateStorage | None = None,
         random_source: RandomSource = os.urandom,
+        peers: Peers | None = None,
+        default_runner: "Runner | None" = None,
     ) -> None:
         """`address_storage` has the announced addresses and budget, which outlast the state."""
         self._renewal = renewal
@@ -88,6 +98,20 @@ class Runner:
         self._transport = transport
         self._trainer = trainer
         self._host = host or Host()
+        self._peers = peers or Peers()
+        self.is_in_contact = False
+        self._schedule = ContactSchedule(
+            agent.storage, self._host, agent.observer, random.Random(seed)
+        )
+        self._message: CheckIn | UpdateHeader | None = None
+        self._deadline = math.inf
+        self._seconds_per_byte = 0.0
+        self._reporter = Reporter(agent, trainer, self._host)
+        if default_runner is not None:
+            self.meter: WireMeter = default_runner.meter
+            self._privacy: PrivacyGuard = default_runner._privacy
+            self._addresses: AnnouncedAddresses = default_runner._addresses
+            return
         self.meter = WireMeter(
             agent.storage, agent.credential, self._host.get_uptime, agent.observer, address_storage
         )
@@ -99,18 +123,27 @@ class Runner:
             address_storage,
             random_source,
         )
-        self._schedule = ContactSchedule(
-            agent.storage, self._host, agent.observer, random.Random(seed)
-        )
-        self._message: CheckIn | UpdateHeader | None = None
-        self._deadline = math.inf
-        self._seconds_per_byte = 0.0
-        self._reporter = Reporter(agent, trainer, self._host)
         transport.router.first_index = agent.credential.device_number
         transport.resume_failover(self._schedule.failure_count)
         self._addresses = AnnouncedAddresses(
             address_storage or agent.storage, agent.observer, transport.router
         )
+
+    def create_peer(self, agent: Agent, trainer: Trainer, host: Host) -> "Runner":
+        """Return the runner of an added model, which shares the meter and the connection."""
+        return Runner(agent, self._transport, trainer, host, peers=self._peers, default_runner=self)
+
+    @property
+    def next_contact(self) -> float:
+        return self._schedule.next_contact
+
+    @property
+    def latest_contact(self) -> float:
+        """The uptime until which the next contact can wait for another model without harm."""
+        return self._schedule.get_latest_contact()
+
+    def close_connection(self) -> None:
+        self._transport.close()
 
     def run(self) -> Iterator[float]:
         """Run forever, with blocking I/O. Yield each uptime at which to be resumed.
@@ -146,11 +179,14 @@ class Runner:
                 self._schedule.wait_for_budget(wait_seconds)
                 continue
             try:
+                self.is_in_contact = True
                 yield from self._run_contact()
             except Exception as error:
                 self._handle_failure(error)
                 if not isinstance(error, _EXCHANGE_ERRORS):
                     raise
+            finally:
+                self.is_in_contact = False
 
     def _run_contact(self) -> Iterator[float]:
         if self._renewal is not None:
@@ -171,7 +207,10 @@ class Runner:
                 return
             else:
                 reply = self._upload_update()
-        self._transport.close()
+        if self._peers.needs_connection():
+            self._transport.commit_bytes()
+        else:
+            self._transport.close()
         self._deadline = math.inf
         self._schedule.wait_for_regular_contact()
 
@@ -185,7 +224,7 @@ class Runner:
         yield self._host.get_uptime()
         timer = TrainingTimer(self._host, self._deadline, upload_seconds)
         assignment = self._fit_assignment(reply.assignment)
-        if not timer.has_time() or not assignment.nonzero_count:
+        if not timer.has_time() or not assignment.nonzero_count or self._peers.must_stop_training():
             return False
         if self._privacy.randomizes_updates:
             if assignment != reply.assignment:
@@ -198,7 +237,11 @@ class Runner:
             yield now + seconds
             return True
         reply = dataclasses.replace(reply, assignment=assignment)
-        self._agent.train(self._trainer, reply, timer.should_continue)
+
+        def should_continue() -> bool:
+            return timer.should_continue() and not self._peers.must_stop_training()
+
+        self._agent.train(self._trainer, reply, should_continue)
         yield self._host.get_uptime()
         return True
 
@@ -227,6 +270,7 @@ class Runner:
         )
         if not self._privacy.is_restricted:  # Even the time that they take follows the telemetry.
             message = self._reporter.add_reports(message)
+        message = self._peers.add_fields(message)
         if self._renewal is not None:
             message = self._renewal.add_key_digest(message)
         start = self._host.get_uptime()
@@ -239,6 +283,7 @@ class Runner:
             spent_bytes=spent_bytes,
             carried_bytes=carried_bytes,
             is_day_running=self.meter.is_day_running(),
+            withheld_bytes=self.meter.get_withheld_bytes(),
         )
         reply, response = self._exchange_message(message, b"")
         try:
@@ -295,6 +340,7 @@ class Runner:
         self._privacy.receive_reply(message, reply)
         agent.receive_verdict(reply)
         self._addresses.receive_reply(reply)
+        self._peers.receive_reply(reply)
         if self._renewal is not None:
             self._renewal.receive_reply(reply)
         if is_check_in := isinstance(message, CheckIn):
@@ -355,17 +401,36 @@ class Runner:
         if isinstance(error, DecodeError):
             self._agent.updates.verify_update()
         if isinstance(error, BudgetExhaustedError):
-            self._schedule.wait_for_budget(self.meter.get_wait_seconds(self.meter.daily_bytes // 2))
+            self._schedule.wait_for_budget(
+                self.meter.get_wait_seconds(self.meter.get_share_bytes() // 2)
+            )
             return
         minimum_seconds = _PERMANENT_STATUS_SECONDS if isinstance(error, IdentityError) else 0.0
         if isinstance(error, UnusableModelError):
             # Each retry downloads the manifest again.
-            minimum_seconds = compute_affordable_seconds(error.offer_bytes / self.meter.daily_bytes)
+            minimum_seconds = compute_affordable_seconds(
+                error.offer_bytes / self.meter.get_share_bytes()
+            )
         if isinstance(error, StatusError):
             is_renewable = self._renewal is not None and self._renewal.handle_status(error.status)
             is_permanent = error.status in _PERMANENT_STATUSES and not is_renewable
             minimum_seconds = _PERMANENT_STATUS_SECONDS if is_permanent else error.retry_seconds
-        budget_share = (self.meter.get_spent_bytes() - earlier_bytes) / self.meter.daily_bytes
+        budget_share = (self.meter.get_spent_bytes() - earlier_bytes) / self.meter.get_share_bytes()
         deadline = self._deadline if self._agent.updates.pending else math.inf
         is_isolated = isinstance(error, StatusError) and error.is_node_isolated
         self._schedule.back_off(minimum_seconds, budget_share, deadline, is_failover, is_isolated)
+
+
+def generate_steps(start_steps: Callable[[], Iterator[float]], host: Host) -> Iterator[float]:
+    """Yield the steps' uptimes, and a delay after each error. Nothing is sent then."""
+    yield _MINIMUM_UPTIME_SECONDS
+    while True:
+        try:
+            yield from start_steps()
+            return
+        except OSError as error:
+            _logger.error("a state file failed; training stops for %g s: %s", _RETRY_SECONDS, error)
+        except Exception:
+            _logger.exception("training failed, and stops for %g s", _RETRY_SECONDS)
+        host.handle_interruption()
+        yield host.get_uptime() + _RETRY_SECONDS

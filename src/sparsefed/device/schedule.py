@@ -24,6 +24,7 @@ FAILOVER_COUNT = 2
 _ISOLATION_RETRY_COUNT = 8
 _MAXIMUM_ISOLATION_RETRY_SHARE = 0.02 / _ISOLATION_RETRY_COUNT
 _BUSY_ROUND_COUNT = 2
+_TOLERATED_ROUND_SHARE = 0.05
 _MAXIMUM_EXPONENT = 32
 # The backoff stops growing once the retries of a long outage use this share of the budget.
 _RETRY_BUDGET_SHARE = 0.1
@@ -119,6 +120,9 @@ class ContactSchedule:
     def get_busy_deadline(self) -> float:
         """Return the time at which a device that has stayed busy makes its due contact."""
         return self.next_contact + _BUSY_ROUND_COUNT * self._round_seconds
+
+    def get_latest_contact(self) -> float:
+        return self.next_contact + _TOLERATED_ROUND_SHARE * self._round_seconds
 
     def wait_for_regular_contact(self) -> None:
         self._failure_count = self._isolation_retry_count = 0

@@ -1,8 +1,7 @@
 """Runs an agent from an enrollment directory, on the real clock and network."""
 
-import functools
 import logging
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import NoReturn
@@ -20,15 +19,18 @@ from sparsefed.device.enrollment.ownership import (
 from sparsefed.device.enrollment.renewal import open_renewal
 from sparsefed.device.enrollment.storage import EnrollmentStorage
 from sparsefed.device.host import Host
+from sparsefed.device.models.added_model import ModelProvider
+from sparsefed.device.models.group import ModelGroup
+from sparsefed.device.models.peers import Peers
 from sparsefed.device.observer import LoggingObserver, Observer
 from sparsefed.device.routing.proxy import Proxy
-from sparsefed.device.runner import Runner
+from sparsefed.device.runner import Runner, generate_steps
 from sparsefed.device.state.epochs import IdentityError
 from sparsefed.device.state.origin import discard_copied_meter
 from sparsefed.device.state.storage import DirectoryStorage
 from sparsefed.device.trainer import Trainer
 from sparsefed.device.transport import Transport, create_ssl_context
-from sparsefed.device.weights_file import WeightsFile
+from sparsefed.device.weights_file import WeightsFile, open_initial_weights
 from sparsefed.documents import read_text
 from sparsefed.errors import InputError
 from sparsefed.model.digest import compute_model_digest
@@ -45,9 +47,6 @@ from sparsefed.protocol.credentials import (
 from sparsefed.protocol.manifest_transfer import decompress_manifest
 
 _POLL_SECONDS = 1.0
-# Bounds the contacts of a reboot loop that restores the whole disk, which no file can reveal.
-_MINIMUM_UPTIME_SECONDS = 60.0
-_RETRY_SECONDS = 60.0
 
 _logger = logging.getLogger(__name__)
 
@@ -82,7 +81,7 @@ def open_agent(
         credential = load_credential(enrollment_directory)
         storage = DirectoryStorage(enrollment_directory / STATE_DIRECTORY_NAME)
         weights_path = enrollment_directory / INITIAL_WEIGHTS_FILE_NAME
-        weights = stack.enter_context(_open_initial_weights(weights_path, manifest))
+        weights = stack.enter_context(open_initial_weights(weights_path, manifest))
         agent = _create_agent(credential, manifest, weights, storage, observer)
         try:
             agent.head.check_digest()
@@ -93,12 +92,18 @@ def open_agent(
 
 
 def run_agent(
-    agent: Agent, trainer: Trainer, host: Host | None = None, proxy: Proxy | None = None
+    agent: Agent,
+    trainer: Trainer,
+    host: Host | None = None,
+    proxy: Proxy | None = None,
+    models: Mapping[str, Callable[[Agent], Trainer]] | ModelProvider | None = None,
 ) -> NoReturn:
     """Take part in training until `host.poll` or `host.sleep` raises between two contacts.
 
     `host.poll` runs about once a second. Any other `Exception` is logged, and training is tried
     again, so a trainer ends the run with another `BaseException`, such as `SystemExit`.
+    `models` has a function for each name from `add-model`, which gets that model's agent and
+    returns its trainer. Each of those runs on a thread of its own.
     """
     host = host or Host()
     context = create_ssl_context(agent.credential.authority_certificate)
@@ -109,28 +114,28 @@ def run_agent(
         reacquire_locks(storage.directory.parent)
     locked_inode = storage and _find_inode(storage.directory.parent)
 
-    @functools.cache
-    def create_runner() -> Runner:
+    def create_runner(host: Host, peers: Peers) -> Runner:
         renewal = address_storage = None
         if storage:
             discard_copied_meter(storage, agent.observer)
             renewal = open_renewal(storage.directory.parent, agent, transport)
             address_storage = EnrollmentStorage(storage.directory.parent)
-        return Runner(
-            agent, transport, trainer, host, renewal=renewal, address_storage=address_storage
-        )
+        return Runner(agent, transport, trainer, host, None, renewal, address_storage, peers=peers)
 
-    def start_steps() -> Iterator[float]:
-        host.load_state()
-        return create_runner().run()
+    if isinstance(models, Mapping):
+        from sparsefed.device.models.own_trainers import OwnTrainers  # Its threads need memory.
 
-    steps = _generate_steps(start_steps, host)
+        models = OwnTrainers(models, host)
+    directory = storage.directory.parent if storage else None
+    group = ModelGroup(agent, host, create_runner, directory, models)
     try:
+        steps = group.run()
         while True:
-            _wait_until(host, next(steps))
+            _wait_until(host, next(steps), group)
             if storage and _find_inode(storage.directory.parent) not in (None, locked_inode):
                 raise EnrollmentChanged("the enrollment directory was replaced; restart the agent")
     finally:
+        group.close()
         if storage:
             record_current_state(storage.directory.parent)
 
@@ -177,39 +182,14 @@ def _enroll_at_first_boot(
         manifest = Manifest.from_json(read_text(directory / MANIFEST_FILE_NAME))
         host = create_host(Agent(first_boot.bootstrap, manifest, storage))
     try:
-        for uptime in _generate_steps(lambda: first_boot.enroll_device(host), host):
+        for uptime in generate_steps(lambda: first_boot.enroll_device(host), host):
             _wait_until(host, uptime)
     finally:
         host.save_state()
 
 
-def _generate_steps(start_steps: Callable[[], Iterator[float]], host: Host) -> Iterator[float]:
-    """Yield the steps' uptimes, and a delay after each error. Nothing is sent then."""
-    yield _MINIMUM_UPTIME_SECONDS
-    while True:
-        try:
-            yield from start_steps()
-            return
-        except OSError as error:
-            _logger.error("a state file failed; training stops for %g s: %s", _RETRY_SECONDS, error)
-        except Exception:
-            _logger.exception("training failed, and stops for %g s", _RETRY_SECONDS)
-        host.handle_interruption()
-        yield host.get_uptime() + _RETRY_SECONDS
-
-
-def _wait_until(host: Host, uptime: float) -> None:
-    host.poll()
+def _wait_until(host: Host, uptime: float, group: ModelGroup | None = None) -> None:
+    (hosts := group or host).poll()
     while (remaining_seconds := uptime - host.get_uptime()) > 0:
-        host.sleep(min(remaining_seconds, _POLL_SECONDS))
-        host.poll()
-
-
-@contextmanager
-def _open_initial_weights(path: Path, manifest: Manifest) -> Iterator[WeightsFile | None]:
-    # A dangling link is an error: version 0 from the seed would be another model.
-    if path.exists() or path.is_symlink():
-        with path.open("rb") as file:
-            yield WeightsFile(file, manifest.parameter_count)
-    else:
-        yield None
+        hosts.sleep(min(remaining_seconds, _POLL_SECONDS))
+        hosts.poll()

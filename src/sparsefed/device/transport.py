@@ -55,6 +55,7 @@ _HEDGE_HEADROOM_BYTES = 16_384
 _STATUS_HINTS: dict[int, str] = {
     HTTPStatus.UNAUTHORIZED: ": the cluster refuses this credential; enroll or provision it",
     RENEWAL_REQUIRED_STATUS: ": the credential was rotated, and the agent renews it next",
+    HTTPStatus.GONE: ": the cluster has removed this model",
     HTTPStatus.UPGRADE_REQUIRED: ": the agent and the cluster have different protocol versions",
 }
 
@@ -447,7 +448,10 @@ class Transport:
     def fail_over(self, error: Exception, uptime: float) -> bool:
         """Avoid the address that caused `error`. Return whether a retry may succeed at once."""
         status = error.status if isinstance(error, StatusError) else None
-        if isinstance(error, BudgetExhaustedError) or status == RENEWAL_REQUIRED_STATUS:
+        if isinstance(error, BudgetExhaustedError) or status in (
+            RENEWAL_REQUIRED_STATUS,
+            HTTPStatus.GONE,
+        ):
             return False
         self.router.record_failure(uptime)
         is_first_failure = self.router.failure_count == 1

@@ -2,6 +2,8 @@
 
 import os
 import zlib
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO
 
@@ -9,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.errors import InputError
+from sparsefed.model.manifest import Manifest
 
 _BLOCK_SIZE = 1 << 12
 
@@ -52,3 +55,13 @@ class WeightsFile:
         item_size = self._dtype.itemsize
         size = min(_BLOCK_SIZE, self._size - start) * item_size
         return os.pread(self._file.fileno(), size, self._data_offset + start * item_size)
+
+
+@contextmanager
+def open_initial_weights(path: Path, manifest: Manifest) -> Iterator[WeightsFile | None]:
+    # A dangling link is an error: version 0 from the seed would be another model.
+    if path.exists() or path.is_symlink():
+        with path.open("rb") as file:
+            yield WeightsFile(file, manifest.parameter_count)
+    else:
+        yield None

@@ -29,6 +29,8 @@ from sparsefed.coordinator.state.records import (
     get_change_key,
 )
 from sparsefed.operations.connection import LAST_CHANGE_HEADER
+from sparsefed.operations.models.messages import MODEL_PARAMETER
+from sparsefed.protocol.models import DEFAULT_MODEL_NAME
 from sparsefed.storage.blobs import BlobPointer, BlobStore
 from sparsefed.storage.metadata import KeyRange, MetadataStore, get_prefix_end
 from sparsefed.storage.store_wrapper import StoreWrapper
@@ -85,6 +87,8 @@ async def guard_change(
     A request that finds its values in force is logged too, because it supersedes earlier ones.
     Requests of one `group` that share no subject must have the same result in any order.
     """
+    if (name := request.query.get(MODEL_PARAMETER, DEFAULT_MODEL_NAME)) != DEFAULT_MODEL_NAME:
+        assignments = {f"{name}/{subject}": value for subject, value in assignments.items()}
     observed_id = request.headers.get(LAST_CHANGE_HEADER)
     guard = ChangeGuard(metadata, request.app[BLOBS], observed_id, assignments, group)
     if assignments and LAST_CHANGE_HEADER not in request.headers:

@@ -1,5 +1,6 @@
 """A blocking client for the operator API."""
 
+import copy
 import io
 import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -44,9 +45,16 @@ from sparsefed.operations.enrollment import (
     interleave_sites,
 )
 from sparsefed.operations.messages import RollbackRequest, StagedUpdateStatus
+from sparsefed.operations.models.messages import (
+    MODEL_PARAMETER,
+    MODELS_PATH,
+    AdditionRequest,
+    ModelStatus,
+)
 from sparsefed.operations.rollouts import messages as rollout_messages
 from sparsefed.operations.rollouts.messages import RolloutStatus
 from sparsefed.protocol.credentials import Credential, compute_location_digest
+from sparsefed.protocol.models import DEFAULT_MODEL_NAME, MODEL_NAME_PATTERN
 from sparsefed.protocol.privacy import Sharing
 
 ItemT = TypeVar("ItemT")
@@ -80,6 +88,7 @@ class OperatorClient:
             addresses, authority_certificate, token, retry_seconds
         )
         self._change_headers: dict[str, str] | None = None
+        self._model_name = DEFAULT_MODEL_NAME
 
     def __enter__(self) -> Self:
         return self
@@ -93,7 +102,34 @@ class OperatorClient:
     def create_copy(self, first_node_index: int) -> "OperatorClient":
         """Return a client for another thread, which asks the node at this index first."""
         index = first_node_index % len(self._addresses)
-        return OperatorClient(self._addresses[index:] + self._addresses[:index], *self._options)
+        client = OperatorClient(self._addresses[index:] + self._addresses[:index], *self._options)
+        return client.select_model(self._model_name)
+
+    def select_model(self, name: str) -> Self:
+        """Return a client whose requests concern the model `name`. It shares the connection."""
+        client = copy.copy(self)
+        client._model_name = name
+        return client
+
+    def list_models(self) -> list[ModelStatus]:
+        """Return the default model, and then the added ones."""
+        return self.request("GET", MODELS_PATH, None, list[ModelStatus])
+
+    def add_model(
+        self,
+        name: str,
+        manifest: Manifest,
+        initial_weights: NDArray[np.float32] | None = None,
+        **settings: object,
+    ) -> bool:
+        """Train another model. `settings` need a `budget_share`. Return False if it exists."""
+        weights = None if initial_weights is None else initial_weights.astype("<f4").tobytes()
+        body = AdditionRequest(manifest.to_json(), weights, settings)
+        return self.request_binary("PUT", _get_model_path(name), body, bool)
+
+    def remove_model(self, name: str) -> None:
+        """Delete an added model with all its versions, if it exists."""
+        self.request("DELETE", _get_model_path(name), None, bool)
 
     @contextmanager
     def order_changes(self, headers: dict[str, str] | None = None) -> Iterator[dict[str, str]]:
@@ -377,7 +413,10 @@ class OperatorClient:
                 self.request("POST", path, batch, object, _LONG_TIMEOUT_SECONDS)
 
     def _send(self, method: str, path: str, body: bytes | None, timeout_seconds: float) -> bytes:
-        if method == "GET" or _UNORDERED_PATHS.fullmatch(path):
+        is_unordered = method == "GET" or _UNORDERED_PATHS.fullmatch(path)
+        if self._model_name != DEFAULT_MODEL_NAME:
+            path += ("&" if "?" in path else "?") + urlencode({MODEL_PARAMETER: self._model_name})
+        if is_unordered:
             return self._connection.send(method, path, body, timeout_seconds)
         with self.order_changes() as headers:
             while True:
@@ -392,7 +431,13 @@ class OperatorClient:
         return [node.operator_address for node in self.get_status().nodes]
 
     def _download(self, path: str) -> bytes:
-        return self._connection.send("GET", path, None, _LONG_TIMEOUT_SECONDS)
+        return self._send("GET", path, None, _LONG_TIMEOUT_SECONDS)
+
+
+def _get_model_path(name: str) -> str:
+    if not re.fullmatch(MODEL_NAME_PATTERN, name):
+        raise InputError(f"the model name {name[:100]!r} must match {MODEL_NAME_PATTERN}")
+    return f"{MODELS_PATH}/{name}"
 
 
 def _create_credentials(

@@ -13,6 +13,7 @@ from sparsefed.operations.backup.freshness import read_backup_state
 from sparsefed.operations.node import NodeInterface, NodeStatus
 from sparsefed.operations.quality import count_zero_versions, get_last_good_version
 from sparsefed.operations.rollouts.messages import RolloutStatus, describe_rollouts
+from sparsefed.protocol.models import DEFAULT_MODEL_NAME
 
 _RECENT_VERSION_COUNT = 8
 
@@ -64,6 +65,8 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     zero_version_count: int = 0
     """The number of recent versions, if every update in them had only zeros. Otherwise 0."""
     rollouts: RolloutStatus = RolloutStatus()
+    model_names: tuple[str, ...] = (DEFAULT_MODEL_NAME,)
+    """Of all the cluster's models. Every other field of a model is of the requested one."""
 
     @property
     def is_merge_late(self) -> bool:
@@ -134,6 +137,7 @@ async def read_cluster_status(context: CoordinatorContext, node: NodeInterface) 
         previous_model_version=previous_model.version if previous_model else None,
         required_count=view.control.participation_peak.required_count,
         sites=dict(view.sites),
+        model_names=(DEFAULT_MODEL_NAME, *(item.name for item in view.control.models.added)),
         is_worse_than_regression=is_worse,
         rollback_version=rollback_versions[-1] if is_worse and rollback_versions else None,
         changes_since_backup=backup.changes,

@@ -42,7 +42,7 @@ _logger = structlog.get_logger()
 
 class FleetMonitor:
     def __init__(self, context: CoordinatorContext, scanner: FleetScanner) -> None:
-        self._context = context
+        self.context = context
         self._scanner = scanner
         self._stored_scan: FleetScan | None = None
         self._store_time = -math.inf
@@ -74,7 +74,7 @@ class FleetMonitor:
         while True:
             await asyncio.sleep(_GROWTH_CHECK_SECONDS)
             with suppress(MetadataUnavailableError):
-                count = sum((await read_view(self._context)).control.device_counts.values())
+                count = sum((await read_view(self.context)).control.device_counts.values())
                 scanned_count = self._scanner.latest.device_count if self._scanner.latest else 0
                 if count >= COMPILED_DEVICE_COUNT and count > 1.25 * scanned_count:
                     await self.get_scan()
@@ -96,7 +96,7 @@ class FleetMonitor:
             return
         version, revision = scan.view.head.version, max(scan.view.revisions)
         try:
-            await prune_quality(self._context.model, version, scan.device_percents, revision)
+            await prune_quality(self.context.model, version, scan.device_percents, revision)
         except MetadataUnavailableError as error:
             _logger.warning("fleet_scan_failed", error=str(error))
 
@@ -114,7 +114,7 @@ class FleetMonitor:
     async def _refresh_scan(self, reuse_seconds_per_device: float) -> None:
         try:
             scan = self._find_reusable_scan(reuse_seconds_per_device)
-            scan = scan or await self._scanner.scan(await read_view(self._context))
+            scan = scan or await self._scanner.scan(await read_view(self.context))
             is_recent = time.monotonic() < self._store_time + _SAMPLE_STORE_SECONDS
             if scan is not self._stored_scan and not (
                 is_recent and scan.device_count > SAMPLE_SIZE
@@ -125,7 +125,7 @@ class FleetMonitor:
             _logger.warning("fleet_scan_failed", error=str(error))
 
     async def _store_quality(self, scan: FleetScan) -> None:
-        is_forecaster = "forecaster" in self._context.manifest.attributes
+        is_forecaster = "forecaster" in self.context.manifest.attributes
         comparisons = [
             Comparison(
                 report.version,
@@ -139,6 +139,6 @@ class FleetMonitor:
         # Earlier reports would make the first ones after a rollback look like another failure.
         later = [item for item in comparisons if item.version >= scan.rollback_version]
         revision = max(scan.view.revisions)
-        await store_quality(self._context.model, scan.reports, scan.device_percents, revision)
+        await store_quality(self.context.model, scan.reports, scan.device_percents, revision)
         comparisons = later or comparisons
-        await update_model_health(self._context.model, comparisons, scan.untrained_version)
+        await update_model_health(self.context.model, comparisons, scan.untrained_version)

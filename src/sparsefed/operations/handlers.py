@@ -100,6 +100,7 @@ class OperatorHandlers:
             web.post("/v1/devices/status", self.describe_devices),
             web.post("/v1/devices/records", self.get_device_records),
             web.get(r"/v1/devices/{first_number:\d{1,10}}", self.list_devices),
+            web.get("/v1/epoch", self.get_epoch),
             web.get("/v1/manifest", self.get_manifest),
             web.get("/v1/initial-weights", self.get_initial_weights),
             web.get(r"/v1/versions/{first_version:\d{1,10}}", self.list_versions),
@@ -254,6 +255,9 @@ class OperatorHandlers:
         first_number = int(request.match_info["first_number"])
         numbers = range(first_number, first_number + device_count)
         return await search_devices(self._context, numbers, request.query.get("site"), states)
+
+    async def get_epoch(self, request: web.Request) -> web.Response:
+        return create_json_response(await self._context.model.read_epoch())
 
     async def get_manifest(self, request: web.Request) -> web.Response:
         await read_view(self._context)  # It fails if the model has been replaced.

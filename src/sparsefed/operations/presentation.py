@@ -13,6 +13,7 @@ from sparsefed.coordinator.devices.totals.summary import FleetSummary, GroupSumm
 from sparsefed.coordinator.rollouts.records import FLEET_PIN
 from sparsefed.operations.cluster_status import ClusterStatus
 from sparsefed.operations.device_status import DeviceStatus
+from sparsefed.operations.models.messages import ModelStatus
 from sparsefed.operations.node import NodeStatus
 from sparsefed.operations.rollouts.messages import RolloutStatus
 
@@ -107,7 +108,8 @@ def list_round_fields(status: ClusterStatus) -> Fields:
         "Pace": plan.pace.value,
         "Model": f"{status.parameter_count:,} parameters",
         "Quality": describe_model_health(status),
-        "Budget": f"{plan.daily_bytes:,} bytes per device and day",
+        "Budget": f"{plan.daily_bytes:,} bytes per device and day"
+        + (f", {plan.budget_share:.0%} for this model" if plan.budget_share < 1 else ""),
         "Last backup": format_time(status.backup_time, status.time),
     }
 
@@ -190,6 +192,26 @@ def list_site_fields(status: ClusterStatus, name: str, group: GroupSummary) -> F
         if row[0] == name:
             fields.update(zip(settings.columns[1:], row[1:], strict=True))
     return fields
+
+
+def tabulate_models(models: list[ModelStatus]) -> TextTable:
+    def describe_state(model: ModelStatus) -> str:
+        if model.is_worse_than_regression:
+            return "worse than the regression"
+        return "paused" if model.paused else "training"
+
+    rows: list[tuple[str, ...]] = [
+        (
+            model.name,
+            f"{model.parameter_count:,}",
+            f"{model.budget_share:.0%}",
+            f"{model.minimum_tier} MB",
+            str(model.version),
+            describe_state(model),
+        )
+        for model in models
+    ]
+    return TextTable(("Model", "Parameters", "Share", "From tier", "Version", "State"), rows)
 
 
 def tabulate_nodes(status: ClusterStatus) -> TextTable:

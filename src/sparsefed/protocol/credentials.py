@@ -28,6 +28,7 @@ LOCATION_FILE_NAME = "location"
 SECRET_DIGESTS_FILE_NAME = "secret-digests"
 MANIFEST_FILE_NAME = "manifest.json"
 INITIAL_WEIGHTS_FILE_NAME = "initial_weights.npy"
+MODELS_DIRECTORY_NAME = "models"
 STATE_DIRECTORY_NAME = "state"
 MAXIMUM_ENROLLMENT_ID = 2**32 - 1
 

@@ -21,6 +21,7 @@ from enum import IntEnum
 
 from sparsefed.compression.update import Compression
 from sparsefed.protocol.binary import encode_record
+from sparsefed.protocol.models import AnnouncedModel
 from sparsefed.protocol.serving import Comparison, ServingAssignment
 from sparsefed.protocol.slack import FULL_SEGMENT_BYTES
 from sparsefed.protocol.surges import SurgeCounts
@@ -180,6 +181,10 @@ class CheckIn:
     """Of the local differential privacy that the device's enrollment demands. 0: none."""
     is_allowance_spent: bool = False
     """With that privacy: the device may draw no sample, and has none to send again."""
+    model_checksum: int = 0
+    """For the default model: `compute_model_checksum` of the last `Reply.models` that is saved."""
+    withheld_bytes: int = 0
+    """Wire bytes, beyond `spent_bytes`, that the meter keeps for the device's other models."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -297,6 +302,8 @@ class Reply:
     """Whether the next regular contact has the mark of `protocol.priority`."""
     site_shares_nothing: bool = False
     """In the reply to a check-in: the site's setting. It never loosens the enrollment's."""
+    models: tuple[AnnouncedModel, ...] | None = None
+    """The added models for the device's tier, if the check-in had the checksum of others."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -28,6 +28,8 @@ ALLOWED_FIELDS = (
     "is_day_running",
     "model_id",
     "serving_version",
+    "model_checksum",
+    "withheld_bytes",
     "shares_nothing",
     "epsilon_thousandths",
     "is_allowance_spent",

@@ -5,7 +5,9 @@ import math
 import os
 import select
 from abc import abstractmethod
+from collections import deque
 from pathlib import Path
+from weakref import WeakSet
 
 import numpy as np
 
@@ -21,6 +23,7 @@ from sparsefed.samples.sample import Sample, SampleSource
 from sparsefed.telemetry.faults import FileFault
 from sparsefed.telemetry.tables import MAXIMUM_LINE_LENGTH, normalize_name
 
+_MAXIMUM_COPIED_SAMPLE_COUNT = 16_384
 _MAXIMUM_SECONDS = 1e11  # In the year 5138.
 _MINIMUM_TIMESTAMP = -86_400  # An unset clock starts at 1970 in local time.
 _MAXIMUM_MAGNITUDE = float(np.finfo(np.float32).max)
@@ -63,10 +66,33 @@ class SampleFile(_JsonLinesSource):
         return next(self._follower.read_batches(), None)
 
 
+class StreamCopy(SampleSource):
+    def __init__(self, name: str) -> None:
+        super().__init__(name)
+        self.samples: deque[Sample] = deque(maxlen=_MAXIMUM_COPIED_SAMPLE_COUNT)
+
+    def read_samples(self) -> list[Sample]:
+        samples = list(self.samples)
+        self.samples.clear()
+        return samples
+
+
 class SampleStream(_JsonLinesSource):
     def __init__(self, name: str, descriptor: int) -> None:
         super().__init__(name)
         self._descriptor, self._remainder, self._line_count = descriptor, b"", 0
+        self._copies: WeakSet[StreamCopy] = WeakSet()
+
+    def create_copy(self) -> SampleSource:
+        """Return a source of the samples that this one reads from now on."""
+        self._copies.add(copy := StreamCopy(self.name))
+        return copy
+
+    def read_samples(self) -> list[Sample]:
+        samples = super().read_samples()
+        for copy in self._copies:
+            copy.samples += samples
+        return samples
 
     def _read_batch(self) -> LineBatch | None:
         # `O_NONBLOCK` would also affect the other processes that share the stream.

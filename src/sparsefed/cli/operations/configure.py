@@ -2,12 +2,13 @@
 
 import argparse
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import get_args
 
 from sparsefed.cli.options import (
     SETTING_OPTIONS,
     add_config_argument,
+    add_model_name_argument,
     connect_operator,
     format_option,
     parse_version,
@@ -26,8 +27,12 @@ _AUTOMATIC = "auto"
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_config_argument(parser)
+    add_model_name_argument(parser)
     parser.epilog = "Without a setting, the command prints the current values."
     add_setting_arguments(parser)
+    parser.add_argument(
+        "--budget-share", type=float, metavar="X", help="with --model: its part of the budget"
+    )
     parser.add_argument(
         "--widening",
         choices=[*WIDENINGS, _AUTOMATIC],
@@ -49,8 +54,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_site_arguments(parser)
 
 
-def add_setting_arguments(parser: argparse.ArgumentParser) -> None:
-    for name, (parse_number, description) in SETTING_OPTIONS.items():
+def add_round_arguments(parser: argparse.ArgumentParser, names: Iterable[str]) -> None:
+    """Add the options for these `names` of `SETTING_OPTIONS`."""
+    for name in names:
+        parse_number, description = SETTING_OPTIONS[name]
         parser.add_argument(
             format_option(name),
             type=_allow_automatic(parse_number),
@@ -58,6 +65,10 @@ def add_setting_arguments(parser: argparse.ArgumentParser) -> None:
             metavar=f"N|{_AUTOMATIC}",
             help=description,
         )
+
+
+def add_setting_arguments(parser: argparse.ArgumentParser) -> None:
+    add_round_arguments(parser, SETTING_OPTIONS)
     parser.add_argument(
         "--device-address",
         dest="device_addresses",
@@ -69,7 +80,9 @@ def add_setting_arguments(parser: argparse.ArgumentParser) -> None:
 
 def get_setting_changes(arguments: argparse.Namespace) -> dict[str, object]:
     changes = {name: value for name, value in vars(arguments).items() if name in SETTING_OPTIONS}
-    if addresses := arguments.device_addresses:
+    if (share := getattr(arguments, "budget_share", None)) is not None:
+        changes["budget_share"] = share
+    if addresses := getattr(arguments, "device_addresses", None):
         changes["device_addresses"] = None if addresses == [_AUTOMATIC] else addresses
     return changes
 
@@ -89,6 +102,8 @@ def run_command(arguments: argparse.Namespace) -> int:
         source = _AUTOMATIC if getattr(state.settings, name) is None else "fixed"
         value = _format_value(getattr(state.plan, name), source, is_count=parse_number is int)
         print(f"{name} = {value} ({source})")
+    if share := state.settings.budget_share:
+        print(f"budget_share = {share:g}")
     if addresses := state.settings.device_addresses:
         print(f"device_addresses = {', '.join(addresses)} (fixed)")
     if widening := state.settings.widening:

@@ -8,7 +8,12 @@ import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
 
-from sparsefed.cli.options import add_config_argument, connect_operator, parse_version
+from sparsefed.cli.options import (
+    add_config_argument,
+    add_model_name_argument,
+    connect_operator,
+    parse_version,
+)
 from sparsefed.errors import InputError
 from sparsefed.model.layout import unflatten_slice
 from sparsefed.model.manifest import Manifest
@@ -24,6 +29,7 @@ from sparsefed.protocol.tiers import TIERS, get_shell_count
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_config_argument(parser)
+    add_model_name_argument(parser)
     parser.add_argument(
         "--output", type=Path, required=True, help="the .safetensors file, or - for standard output"
     )

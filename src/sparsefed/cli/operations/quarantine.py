@@ -3,11 +3,12 @@
 import argparse
 
 from sparsefed.cli.device_selection import add_device_arguments, list_selected_devices
-from sparsefed.cli.options import add_config_argument, connect_operator
+from sparsefed.cli.options import add_config_argument, add_model_name_argument, connect_operator
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_config_argument(parser)
+    add_model_name_argument(parser)
     add_device_arguments(parser)
 
 

@@ -8,7 +8,12 @@ from numpy.typing import NDArray
 
 from sparsefed.cli.cluster_options import add_model_arguments, derive_manifest, list_model_options
 from sparsefed.cli.operations.configure import add_setting_arguments, get_setting_changes
-from sparsefed.cli.options import add_config_argument, connect_operator, format_option
+from sparsefed.cli.options import (
+    add_config_argument,
+    add_model_name_argument,
+    connect_operator,
+    format_option,
+)
 from sparsefed.cluster.config.initial_weights import read_initial_weights
 from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
@@ -18,6 +23,7 @@ from sparsefed.operations.client import OperatorClient
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_config_argument(parser)
+    add_model_name_argument(parser)
     parser.epilog = (
         "An omitted option keeps the cluster's value, also the budget; the defaults apply only to "
         "a cluster with its own model. The forecaster is always the newest one."

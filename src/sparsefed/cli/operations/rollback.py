@@ -2,7 +2,12 @@
 
 import argparse
 
-from sparsefed.cli.options import add_config_argument, connect_operator, parse_version
+from sparsefed.cli.options import (
+    add_config_argument,
+    add_model_name_argument,
+    connect_operator,
+    parse_version,
+)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -10,6 +15,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "version", type=parse_version, help="the version or tag whose weights are published again"
     )
+    add_model_name_argument(parser)
     parser.add_argument(
         "--allow-below-quorum",
         action="store_true",

@@ -4,7 +4,12 @@ import argparse
 
 import msgspec
 
-from sparsefed.cli.options import add_config_argument, connect_operator, parse_version
+from sparsefed.cli.options import (
+    add_config_argument,
+    add_model_name_argument,
+    connect_operator,
+    parse_version,
+)
 from sparsefed.cli.tables import format_fields, format_table
 from sparsefed.coordinator.rollouts.decision import DEFAULT_STEP_SECONDS
 from sparsefed.operations.rollouts import text
@@ -24,6 +29,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     for action, summary in _ACTIONS.items():
         subparser = subparsers.add_parser(action, help=summary, description=summary)
         add_config_argument(subparser)
+        add_model_name_argument(subparser)
         subparser.add_argument("--json", action="store_true", help="print one JSON value")
     start = subparsers.choices["start"]
     start.add_argument("version", type=parse_version, help="a number or a tag")

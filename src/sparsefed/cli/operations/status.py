@@ -8,7 +8,7 @@ from typing import Any
 
 import msgspec
 
-from sparsefed.cli.options import add_config_argument, connect_operator
+from sparsefed.cli.options import add_config_argument, add_model_name_argument, connect_operator
 from sparsefed.cli.tables import format_fields, format_table
 from sparsefed.coordinator.devices.totals.activity import DeviceState
 from sparsefed.coordinator.devices.totals.summary import FleetSummary, GroupSummary
@@ -22,6 +22,7 @@ _DEVICE_ORDER = attrgetter("site", "device_id")
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_config_argument(parser)
+    add_model_name_argument(parser)
     parser.add_argument("--json", action="store_true", help="print one JSON value")
     subject = parser.add_mutually_exclusive_group()
     subject.add_argument("--device", metavar="ID", help="explain the state of one device")
@@ -57,6 +58,7 @@ def _describe_cluster(client: OperatorClient) -> tuple[object, str]:
     # First, because its scan updates the alert in the status.
     fleet = client.get_fleet(limit_sites=True)
     status = client.get_status()
+    models = client.list_models()
     findings = remove_repetitions(list_findings(status, fleet))
     total = _convert_group(fleet.total if fleet else GroupSummary())
     data = msgspec.structs.asdict(status) | {
@@ -68,6 +70,7 @@ def _describe_cluster(client: OperatorClient) -> tuple[object, str]:
         "fleet": _convert_fleet(fleet) if fleet else None,
         "gain": total["gain"],
         "surges": total["surges"],
+        "models": models,
         "quality": [
             msgspec.structs.asdict(record) for record in client.list_quality(status.version)
         ],
@@ -81,6 +84,8 @@ def _describe_cluster(client: OperatorClient) -> tuple[object, str]:
         _format_totals(fleet, presentation.tabulate_tiers),
         format_table(presentation.tabulate_nodes(status)),
     ]
+    if len(models) > 1:
+        sections.append(format_table(presentation.tabulate_models(models)))
     if fleet and fleet.agent_versions:
         sections.append(format_table(presentation.tabulate_agent_versions(fleet)))
     if status.sites:

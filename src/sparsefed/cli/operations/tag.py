@@ -2,7 +2,12 @@
 
 import argparse
 
-from sparsefed.cli.options import add_config_argument, connect_operator, parse_version
+from sparsefed.cli.options import (
+    add_config_argument,
+    add_model_name_argument,
+    connect_operator,
+    parse_version,
+)
 from sparsefed.cli.tables import format_table
 from sparsefed.errors import InputError
 from sparsefed.operations.rollouts.text import tabulate_tags
@@ -10,6 +15,7 @@ from sparsefed.operations.rollouts.text import tabulate_tags
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_config_argument(parser)
+    add_model_name_argument(parser)
     parser.epilog = "Without arguments, the command lists the tags."
     action = parser.add_mutually_exclusive_group()
     action.add_argument("version", nargs="?", type=parse_version, help="a number or a tag")

@@ -9,6 +9,7 @@ from sparsefed.cluster.node.runtime import Node
 from sparsefed.coordinator.devices.log_format import BATCH_KIND, TABLE_KIND
 from sparsefed.coordinator.models.keys import HEAD_KEY
 from sparsefed.coordinator.models.records import Head
+from sparsefed.coordinator.models.store import ADDED_BLOB_PREFIX
 from sparsefed.coordinator.state.records import CHANGE_KIND, decode_value
 from sparsefed.errors import InputError
 from sparsefed.storage.blob_directory import BlobDirectory
@@ -79,8 +80,8 @@ def _compare_head_with_blobs(node: Node) -> None:
         head_version = decode_value(Head, head_value).version
     except ValueError as error:
         raise CorruptMetadataError(f"{path} is corrupt ({error})") from error
-    other_kinds = BATCH_KIND, TABLE_KIND, CHANGE_KIND
-    model_keys = (key for key in blob_keys if key.partition("/")[0] not in other_kinds)
+    other_prefixes = f"{BATCH_KIND}/", f"{TABLE_KIND}/", f"{CHANGE_KIND}/", ADDED_BLOB_PREFIX
+    model_keys = (key for key in blob_keys if not key.startswith(other_prefixes))
     # A version's blobs are written before the transaction that publishes it.
     if (blob_version := max(map(get_blob_version, model_keys), default=0)) > head_version + 1:
         raise CorruptMetadataError(

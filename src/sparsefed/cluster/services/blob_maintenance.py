@@ -13,10 +13,12 @@ from sparsefed.cluster.node.single_copy import report_corruption
 from sparsefed.cluster.node.stores import ReplicatedStores
 from sparsefed.coordinator.devices.log_checkpoints import list_live_log_blobs
 from sparsefed.coordinator.devices.log_pages import CHECKPOINT_QUERY
+from sparsefed.coordinator.fleet.store import FleetStore
 from sparsefed.coordinator.migration.formats import is_migration_pending
 from sparsefed.coordinator.migration.metadata import list_migrated_chunks
-from sparsefed.coordinator.models.live_blobs import list_live_blobs
+from sparsefed.coordinator.models.live_blobs import get_final_watermarks, list_live_blobs
 from sparsefed.coordinator.models.store import ModelStore
+from sparsefed.coordinator.state.model_contexts import read_registry
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
 from sparsefed.operations.change_guard import read_change_watermarks
 from sparsefed.storage.blob_directory import BlobDirectory
@@ -40,8 +42,15 @@ _logger = structlog.get_logger()
 
 
 async def list_cluster_blobs(metadata: MetadataStore) -> tuple[dict[str, int], list[BlobPointer]]:
-    """A `LiveBlobLister` for the model, the record log and the log of operator changes."""
-    watermarks, pointers = await list_live_blobs(ModelStore(metadata))
+    """A `LiveBlobLister` for all models, the record log and the log of operator changes."""
+    registry = await read_registry(metadata)
+    watermarks, pointers = dict[str, int](), list[BlobPointer]()
+    for model_id in registry.list_ids():
+        model_watermarks, model_pointers = await list_live_blobs(ModelStore(metadata, model_id))
+        watermarks |= model_watermarks
+        pointers += model_pointers
+    for model_id in registry.list_removed_ids():
+        watermarks |= get_final_watermarks(model_id)
     log_watermarks, log_pointers = await list_live_log_blobs(metadata)
     watermarks |= await read_change_watermarks(metadata)
     return watermarks | log_watermarks, pointers + log_pointers
@@ -99,6 +108,7 @@ async def maintain_blobs(node: Node, stores: ReplicatedStores, registered: async
         early_repair.cancel()
     model = ModelStore(stores.metadata)
     keys = [model.checkpoint.key, CHECKPOINT_QUERY.key, model.epoch.key, MEMBERSHIP_KEY]
+    keys.append(FleetStore.settings.key)  # It changes when a model is removed.
     async with watch_keys(stores.metadata, keys) as watch:
         await _repeat_repair(node, stores, watch)
 

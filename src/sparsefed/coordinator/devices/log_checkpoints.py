@@ -25,7 +25,9 @@ from sparsefed.coordinator.devices.log_format import (
 )
 from sparsefed.coordinator.devices.log_pages import CHECKPOINT_QUERY, PAGE_ENTRY_COUNT
 from sparsefed.coordinator.devices.table import TableDamagedError
+from sparsefed.coordinator.models.store import ModelStore
 from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.model_contexts import read_registry
 from sparsefed.coordinator.state.records import decode_value, encode_value
 from sparsefed.coordinator.state.transactions import Transaction, run_queries, run_query
 from sparsefed.storage.blobs import BlobPointer, BlobStore, BlobUnavailableError
@@ -90,7 +92,11 @@ async def _attempt_checkpoint(context: CoordinatorContext) -> TableCheckpoint | 
     with ExitStack() as stack:
         snapshot = await context.log.read(lambda table: stack.enter_context(table.open_snapshot()))
         position, blobs, remaining = snapshot.position, list[BlobPointer](), snapshot.read_chunks()
-        batch_ids = await context.model.list_batch_ids(position.revision)
+        batch_ids = list[int]()
+        # A model that is added after this read has no segment up to `position`.
+        for model_id in (await read_registry(context.metadata)).list_ids():
+            model = ModelStore(context.metadata, model_id)
+            batch_ids += await model.list_batch_ids(position.revision)
         lost_numbers = await context.log.read_outcomes(batch_ids)
         await context.log.confirm_outcomes(batch_ids, lost_numbers)
         while data := await asyncio.to_thread(_encode_next_chunk, remaining):

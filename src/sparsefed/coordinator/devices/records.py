@@ -78,10 +78,12 @@ class Ledger(Record, frozen=True, gc=False):
     to the budget. The coordinator cannot recognize every such meter."""
     replayed_bytes: int = 0
     """Download bytes that the device may have received before its meter was restored."""
+    added_charges: dict[int, int] = msgspec.field(default_factory=dict)
+    """The parts of `charged_bytes` by the ID of an added model. The rest is the default model's."""
 
 
 class AgentReport(Record, frozen=True, gc=False):
-    """The fields of the last `CheckIn` that describe the device, whichever model it was for."""
+    """The fields of the last `CheckIn` for one model that describe the device."""
 
     agent_version: int = 0
     faults: int = 0
@@ -255,6 +257,7 @@ class DeviceRecord(Record, frozen=True, gc=False):
     """By model ID."""
     privacy: PrivacyState | None = None
     """None if no setting applies. With local privacy, the first check-in sets it."""
+    other_agents: dict[int, AgentReport] = msgspec.field(default_factory=dict)
 
     def replace_enrollment(self, **changes: Any) -> Self:
         return replace(self, enrollment=replace(self.enrollment, **changes))
@@ -281,7 +284,7 @@ _DECODER = msgspec.msgpack.Decoder(DeviceRecord)
 def encode_record(record: DeviceRecord) -> bytes:
     """Return the summary row and the fields, both with the default model selected."""
     if record.model_id != DEFAULT_MODEL_ID:
-        record = _select_model(record, DEFAULT_MODEL_ID)
+        record = select_model(record, DEFAULT_MODEL_ID)
     return encode_summary(record) + _ENCODER.encode(record)
 
 
@@ -289,7 +292,7 @@ def decode_record(value: bytes, model_id: int = DEFAULT_MODEL_ID) -> DeviceRecor
     if not value.startswith(DeviceRecord.FORMAT_VERSION):
         raise ValueError(f"DeviceRecord has the unsupported format {value[:1].hex()}")
     record = _DECODER.decode(value[SUMMARY_BYTES:])
-    return record if model_id == DEFAULT_MODEL_ID else _select_model(record, model_id)
+    return record if model_id == DEFAULT_MODEL_ID else select_model(record, model_id)
 
 
 def decode_enrollment(value: bytes) -> Enrollment:
@@ -297,9 +300,18 @@ def decode_enrollment(value: bytes) -> Enrollment:
     return _ENROLLMENT_DECODER.decode(value[SUMMARY_BYTES:]).enrollment
 
 
-def _select_model(record: DeviceRecord, model_id: int) -> DeviceRecord:
+def select_model(record: DeviceRecord, model_id: int) -> DeviceRecord:
     models = dict(record.other_progress)
     if record.progress != _NO_PROGRESS:
         models[record.model_id] = record.progress
     progress = models.pop(model_id, _NO_PROGRESS)
-    return replace(record, progress=progress, model_id=model_id, other_progress=models)
+    agents = record.other_agents | {record.model_id: record.agent}
+    agent = agents.pop(model_id, AgentReport())
+    return replace(
+        record,
+        agent=agent,
+        progress=progress,
+        model_id=model_id,
+        other_progress=models,
+        other_agents={key: item for key, item in agents.items() if item != AgentReport()},
+    )

@@ -9,6 +9,7 @@ callers, and no method shows how or where a record is stored.
 from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import Any, NamedTuple
 
+import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.coordinator.devices import keys
@@ -20,6 +21,7 @@ from sparsefed.coordinator.devices.records import (
     decode_record,
     encode_record,
 )
+from sparsefed.coordinator.devices.summary_row import SUMMARY_DTYPE, SummaryRow, encode_summary
 from sparsefed.coordinator.devices.table import RecordTable
 from sparsefed.coordinator.state.records import encode_value
 from sparsefed.coordinator.state.transactions import Transaction, query_record
@@ -71,8 +73,20 @@ class DeviceStore:
         return list(filter(None, await self.read_optional(numbers)))
 
     async def read_summaries(self, numbers: range) -> NDArray[Any]:
-        """Like `read_range`, but only the default model's `SummaryRow` fields, as an array."""
-        return await self._log.read(lambda table: table.read_summaries(numbers))
+        """Like `read_range`, but only the `SummaryRow` fields, as an array."""
+        return await self._log.read(lambda table: self.summarize_records(table, numbers))
+
+    def summarize_records(self, table: RecordTable, numbers: range) -> NDArray[Any]:
+        """The table stores only the default model's rows. Those of others derive from records."""
+        rows = table.read_summaries(numbers)
+        if self._model_id == DEFAULT_MODEL_ID or not len(rows):
+            return rows
+        stored = filter(None, table.read_rows(numbers[: len(rows)]))
+        data = b"".join([encode_summary(decode_record(item[1], self._model_id)) for item in stored])
+        summaries, rows = np.frombuffer(data, SUMMARY_DTYPE), rows.copy()
+        for name in SummaryRow._fields:
+            rows[name] = summaries[name]
+        return rows
 
     async def read_devices(self, numbers: Sequence[int]) -> list[StoredDevice]:
         """Return the devices with `numbers`. Raise InputError if one does not exist."""

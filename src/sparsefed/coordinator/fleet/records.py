@@ -4,6 +4,7 @@ import msgspec
 
 from sparsefed.budget.settings import Settings
 from sparsefed.budget.sites import SiteSettings
+from sparsefed.coordinator.fleet.registry import ModelRegistry
 from sparsefed.coordinator.state.records import Record
 
 
@@ -12,6 +13,7 @@ class StoredSettings(Record, frozen=True):
 
     settings: Settings
     sites_digest: bytes = b""
+    models: ModelRegistry = ModelRegistry()
 
 
 class Restore(Record, frozen=True):

@@ -4,7 +4,8 @@ Only the operator's changes write the settings and the sites, and only the leade
 and the lease. A reader gets them with the other stores' records through `state.view`.
 """
 
-from sparsefed.budget.settings import Settings
+from msgspec.structs import replace
+
 from sparsefed.coordinator.fleet import keys
 from sparsefed.coordinator.fleet.records import Clock, Lease, Restore, Sites, StoredSettings
 from sparsefed.coordinator.state.records import encode_value
@@ -27,10 +28,10 @@ class FleetStore:
     def set_settings(transaction: Transaction, settings: StoredSettings) -> None:
         transaction.puts[keys.SETTINGS_KEY] = encode_value(settings)
 
-    def set_sites(self, transaction: Transaction, settings: Settings, sites: Sites) -> None:
+    def set_sites(self, transaction: Transaction, settings: StoredSettings, sites: Sites) -> None:
         """The settings carry the digest of `sites`, so that a change of a site is one of them."""
         transaction.puts[keys.SITES_KEY] = value = encode_value(sites)
-        self.set_settings(transaction, StoredSettings(settings, compute_digest(value)))
+        self.set_settings(transaction, replace(settings, sites_digest=compute_digest(value)))
 
     def set_clock(self, transaction: Transaction, clock: Clock) -> None:
         transaction.puts[keys.CLOCK_KEY] = encode_value(clock)

@@ -37,6 +37,7 @@ from sparsefed.coordinator.gateway.epoch_cache import EpochCache, VersionEntry
 from sparsefed.coordinator.gateway.pacing import Pacer
 from sparsefed.coordinator.gateway.publication_wait import PublicationWait
 from sparsefed.coordinator.gateway.quarantine import log_transition
+from sparsefed.coordinator.gateway.shares import drop_removed_models
 from sparsefed.coordinator.gateway.verdicts import decide_upload
 from sparsefed.coordinator.state.cluster_secrets import SECRETS_QUERY
 from sparsefed.coordinator.state.context import CoordinatorContext
@@ -413,6 +414,10 @@ class _BatchReader:
             record = record.replace_enrollment(
                 secret_generation=sender.secret_generation, nonce_digest=None
             )
+        if record.other_progress:
+            record = drop_removed_models(record, view.control.models)
+        if record.enrollment.tier < (view.control.settings.minimum_tier or 0):
+            raise DecodeError("the model is not for the tier of this device")
         record = ledger.advance_day(record, view.clock.day)
         if (request_time := request.clock.find_time(view)) is None:
             raise RetryLaterError("the leader has not confirmed this node's time")

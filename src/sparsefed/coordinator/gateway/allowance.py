@@ -14,6 +14,7 @@ from sparsefed.coordinator.devices.ledger_counts import get_dated_bytes
 from sparsefed.coordinator.devices.records import DeviceRecord
 from sparsefed.coordinator.gateway.decision import RequestContext
 from sparsefed.coordinator.gateway.ledger import get_spent_bytes
+from sparsefed.coordinator.gateway.shares import compute_charge_limit
 from sparsefed.protocol.messages import CheckIn
 from sparsefed.protocol.slack import (
     compute_download_slack_bytes,
@@ -37,7 +38,7 @@ def compute_wire_limit(
     The limit assumes full segments and no slack. A device fits its update to what it has left.
     """
     plan = context.view.control.plan
-    spent_bytes = get_spent_bytes(record.ledger, check_in)
+    spent_bytes = get_spent_bytes(record.ledger, check_in) + check_in.withheld_bytes
     wire_bytes = plan.daily_bytes - spent_bytes - plan.contact_overhead_bytes
     return math.floor((wire_bytes - reserve) / PAYLOAD_EXPANSION)
 
@@ -82,7 +83,7 @@ def compute_payload_limits(
     is widening therefore stays current, and keeps training, at a narrower width.
     """
     plan = context.view.control.plan
-    ledger_bytes = plan.daily_bytes - record.ledger.charged_bytes
+    ledger_bytes = compute_charge_limit(context, record) - record.ledger.charged_bytes
     period_seconds = plan.tiers[
         record.enrollment.tier
     ].later_period_seconds or context.view.schedule.get_period_seconds(record.enrollment.tier)
@@ -93,7 +94,9 @@ def compute_payload_limits(
         for shell in range(shell_count)
     ]
     limits = [compute_download_limit(context, record, check_in, reserve) for reserve in reserves]
-    if not record.ledger.charged_bytes and get_dated_bytes(record.ledger) < CONTACT_OVERHEAD_BYTES:
+    is_first = not record.ledger.charged_bytes
+    is_first &= get_dated_bytes(record.ledger) < CONTACT_OVERHEAD_BYTES
+    if is_first or (context.view.control.models.added and record.progress.transfer_day < 0):
         # No later day has more room than this first contact, so the device may omit values.
         limits[0] += math.floor(_OPTIONAL_UPLOAD_SHARE * plan.shells[0].upload_bytes)
     return [min(ledger_bytes, limit) for limit in limits]

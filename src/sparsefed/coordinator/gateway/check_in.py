@@ -40,6 +40,7 @@ from sparsefed.protocol.messages import (
     UpdateHeader,
     Verdict,
 )
+from sparsefed.protocol.models import FIRST_AGENT_VERSION_CODE, compute_model_checksum
 from sparsefed.protocol.serving import ServingAssignment
 from sparsefed.protocol.widening import WIDENINGS
 
@@ -123,6 +124,11 @@ def _add_announcements(
     addresses = control.settings.device_addresses or ()
     if check_in.address_checksum != compute_address_checksum(addresses):
         fields["addresses"] = addresses
+    if (control.models.added or check_in.model_checksum) and not record.model_id:
+        models = control.models.list_announcements(record.enrollment.tier)
+        is_changed = check_in.model_checksum != compute_model_checksum(models)
+        if is_changed and check_in.agent_version >= FIRST_AGENT_VERSION_CODE:
+            fields["models"] = models
     if threshold := compute_threshold(
         control.alarm_curve, control.alarm_limit, record.progress.surge_report
     ):

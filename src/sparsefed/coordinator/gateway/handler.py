@@ -18,7 +18,6 @@ import structlog
 from sparsefed.budget.settings import MAXIMUM_DAILY_BYTES
 from sparsefed.coordinator.clock.request_time import DEFAULT_REQUEST_CLOCK, RequestClock
 from sparsefed.coordinator.gateway.admission import (
-    Admission,
     Answer,
     RetryLaterError,
     Sender,
@@ -37,10 +36,12 @@ from sparsefed.coordinator.gateway.http_connection import (
     HttpConnection,
     RequestHead,
 )
+from sparsefed.coordinator.gateway.model_admissions import ModelAdmissions
 from sparsefed.coordinator.gateway.rejection_counts import RejectionCounter, get_rejection_directory
 from sparsefed.coordinator.gateway.request_metrics import RequestMetrics
 from sparsefed.coordinator.gateway.upload_buffer import BufferFullError, UploadBuffer
 from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.view import ModelRemovedError
 from sparsefed.protocol import framing
 from sparsefed.protocol.binary import DecodeError, encode_record
 from sparsefed.protocol.credentials import get_authority_generation, get_server_name
@@ -90,7 +91,7 @@ class Gateway:
         self._authority_certificate = authority_certificate
         retired_generations = range(get_authority_generation(authority_certificate))
         self._retired_server_names = set(map(get_server_name, retired_generations))
-        self._admission = Admission(
+        self._admission = ModelAdmissions(
             context, self._credentials.secrets, self._credentials.exchange_recorder
         )
         self.pacer = self._admission.pacer
@@ -114,7 +115,7 @@ class Gateway:
 
     def count_waiting_requests(self) -> int:
         """Return how many requests are waiting for the stores, as opposed to their devices."""
-        return self._admission.waiting_count + self._credential_request_count
+        return self._admission.count_waiting_requests() + self._credential_request_count
 
     def get_request_connections(self) -> Iterable[HttpConnection]:
         """Return those whose request has no response yet."""
@@ -175,9 +176,8 @@ class Gateway:
         """Return whether `signed` can go to the admission without a read of the metadata."""
         if signed.is_retired or self._has_retired_authority(connection):
             return False
-        if isinstance(message := signed.message, UpdateHeader):
-            return message.size <= self._admission.upload_limit
-        return isinstance(message, CheckIn)
+        message = signed.message
+        return isinstance(message, CheckIn | UpdateHeader) and self._admission.can_admit(message)
 
     def _has_retired_authority(self, connection: HttpConnection) -> bool:
         names = self._retired_server_names
@@ -194,8 +194,7 @@ class Gateway:
         if not isinstance(message, CheckIn | UpdateHeader):
             _check_content_length(request, signed, 0)
         elif not signed.is_retired and not self._has_retired_authority(connection):
-            size = message.size if isinstance(message, UpdateHeader) else 0
-            if not await self._admission.is_upload_size_allowed(size):
+            if not await self._admission.prepare_admission(message):
                 raise _RejectionError(HTTPStatus.REQUEST_ENTITY_TOO_LARGE)
             return signed
         return await self._issue_credential(connection, signed)
@@ -332,6 +331,8 @@ class Gateway:
         match error:
             case _RejectionError():
                 return error.status
+            case ModelRemovedError():
+                return HTTPStatus.GONE
             case BufferFullError():
                 return HTTPStatus.SERVICE_UNAVAILABLE
             case RenewalRequiredError():

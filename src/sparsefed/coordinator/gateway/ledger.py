@@ -150,6 +150,9 @@ def charge_upload(record: DeviceRecord, size: int) -> DeviceRecord:
 
 def _add_charge(record: DeviceRecord, size: int, **progress_changes: object) -> DeviceRecord:
     ledger = replace(record.ledger, charged_bytes=record.ledger.charged_bytes + size)
+    if model_id := record.model_id:
+        charges = ledger.added_charges | {model_id: ledger.added_charges.get(model_id, 0) + size}
+        ledger = replace(ledger, added_charges=charges)
     return replace(record, ledger=ledger, progress=replace(record.progress, **progress_changes))
 
 

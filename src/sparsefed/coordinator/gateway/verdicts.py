@@ -9,6 +9,7 @@ from sparsefed.coordinator.devices.records import DeviceRecord, Receipt
 from sparsefed.coordinator.gateway import ledger, privacy
 from sparsefed.coordinator.gateway.decision import Decision, RequestContext
 from sparsefed.coordinator.gateway.quarantine import screen_update
+from sparsefed.coordinator.gateway.shares import compute_charge_limit
 from sparsefed.coordinator.gateway.sites import find_pause
 from sparsefed.protocol.messages import Action, Reason, Reply, UpdateHeader, Verdict
 
@@ -94,7 +95,9 @@ def _find_refusal(context: RequestContext, record: DeviceRecord, header: UpdateH
         return Reason.INVALID_PAYLOAD
     if header.size > plan.shells[header.shell_count - 1].upload_bytes:
         return Reason.INVALID_PAYLOAD
-    if ledger.charge_upload(record, header.size).ledger.charged_bytes > plan.daily_bytes:
+    is_paid = header.size <= record.progress.upload_credit
+    limit_bytes = plan.daily_bytes if is_paid else compute_charge_limit(context, record)
+    if ledger.charge_upload(record, header.size).ledger.charged_bytes > limit_bytes:
         return Reason.OVER_BUDGET
     return Reason.NONE
 

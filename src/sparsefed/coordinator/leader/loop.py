@@ -3,10 +3,11 @@
 import asyncio
 import math
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 import structlog
 
-from sparsefed.coordinator.clock.driver import ClockDriver
+from sparsefed.coordinator.clock.driver import ClockDriver, RoundTime
 from sparsefed.coordinator.devices.log_checkpoints import maintain_checkpoints
 from sparsefed.coordinator.devices.totals.scanner import FleetScanner
 from sparsefed.coordinator.leader.fleet_values import update_fleet_values
@@ -20,7 +21,9 @@ from sparsefed.coordinator.leader.standby import Standby
 from sparsefed.coordinator.models.segments import count_updates
 from sparsefed.coordinator.rollouts.leader import advance_rollouts
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.view import read_view
+from sparsefed.coordinator.state.model_contexts import load_context, run_for_added_models
+from sparsefed.coordinator.state.view import ClusterView, read_view
+from sparsefed.protocol.messages import DEFAULT_MODEL_ID
 from sparsefed.storage.watches import Watch, watch_keys
 
 _ROUND_POLL_SECONDS = 0.2
@@ -34,14 +37,45 @@ _TOLERATED_RENEWAL_COUNT = 10
 _logger = structlog.get_logger()
 
 
+class _ModelRounds:
+    """What the leader does for one model, and remembers about it across its terms."""
+
+    def __init__(self, context: CoordinatorContext, scanner: FleetScanner) -> None:
+        self.context = context
+        self._scanner = scanner
+        self._participation = ParticipationMonitor(context, scanner)
+
+    async def take_step(self, publisher: Publisher, view: ClusterView, time: RoundTime) -> bool:
+        """Return False if nothing is left to do at `time`."""
+        return (
+            await self._participation.update_plan(view, publisher, time.now)
+            or await update_pace(self.context, self._scanner, view, time.now)
+            or await update_fleet_values(self.context, view, self._scanner)
+            or await advance_round(self.context, publisher, view, *time)
+            or await advance_rollouts(self.context, view, time.now)
+        )
+
+
 class Leader:
     def __init__(self, context: CoordinatorContext, clock: ClockDriver) -> None:
         self.is_leading = False
-        self.fleet = FleetScanner(context)
         self._context = context
+        self._scanners: dict[int, FleetScanner] = {}
+        self._standbys: set[Standby] = set()
+        self.fleet = self.get_scanner(context)
         self._clock = clock
-        self._participation = ParticipationMonitor(context, self.fleet)
+        self._rounds = _ModelRounds(context, self.fleet)
+        self._simulated_models: dict[int, tuple[_ModelRounds, Publisher]] = {}
         self._lease = LeaderLease(context, clock.list_standby_candidates)
+
+    def get_scanner(self, context: CoordinatorContext) -> FleetScanner:
+        """Return the one that the leader and the operator API share for this model."""
+        model_ids = {context.model_id, *self._context.added_contexts, DEFAULT_MODEL_ID}
+        self._scanners = {key: item for key, item in self._scanners.items() if key in model_ids}
+        scanner = self._scanners.get(context.model_id)
+        if scanner is None or scanner.context is not context:
+            scanner = self._scanners[context.model_id] = FleetScanner(context)
+        return scanner
 
     async def run(self) -> None:
         """Compete for the lease and lead while holding it, until cancelled."""
@@ -51,47 +85,80 @@ class Leader:
                 await self._run_term()
             finally:
                 self.is_leading = False
+                self._simulated_models = {}
                 self._clock.stop_driving()
             _logger.info("leadership_lost")
 
     async def _run_term(self) -> None:
         """Stand by until this node has the lease, and then lead until it has lost it."""
-        standby = Standby(self._context, self._lease)
         async with asyncio.TaskGroup() as group:
-            tasks = [group.create_task(self._run_rounds(standby))]
+            tasks = [
+                group.create_task(self._run_rounds(self._rounds)),
+                group.create_task(run_for_added_models(self._context, self._run_added_model)),
+            ]
             await self._lease.acquire()
             _logger.info("leadership_acquired")
             self.is_leading = True
-            standby.stop()
+            for standby in self._standbys:
+                standby.stop()
             tasks.append(group.create_task(self._repeat_step(self._clock.synchronize_clock)))
             tasks.append(group.create_task(maintain_checkpoints(self._context)))
             await self._lease.renew_until_lost()
             for task in tasks:
                 task.cancel()
 
-    async def _run_rounds(self, standby: Standby) -> None:
-        publisher = await standby.run()
-        publisher.has_standby = lambda: bool(self._lease.standby_name)
-        fleet, model = self._context.fleet, self._context.model
-        keys = model.head.key, model.plan.key, fleet.settings.key, fleet.clock.key
-        async with watch_keys(self._context.metadata, keys, [model.segment_prefix]) as watch:
-            await self._repeat_step(lambda: self._drive_round(publisher, watch))
+    async def _run_added_model(self, context: CoordinatorContext) -> None:
+        await asyncio.to_thread(compile_merge, context.manifest)
+        if (await read_view(context)).clock.window is None:
+            await self._run_rounds(_ModelRounds(context, self.get_scanner(context)))
+        else:
+            await asyncio.Event().wait()
 
-    async def _drive_round(self, publisher: Publisher, watch: Watch) -> None:
-        view = await read_view(self._context)
+    async def _run_rounds(self, rounds: _ModelRounds) -> None:
+        context = rounds.context
+        self._standbys.add(standby := Standby(context, self._lease))
+        try:
+            if self.is_leading:
+                standby.stop()
+            publisher = await standby.run()
+        finally:
+            self._standbys.remove(standby)
+        publisher.has_standby = lambda: bool(self._lease.standby_name)
+        fleet, model = context.fleet, context.model
+        keys = model.head.key, model.plan.key, fleet.settings.key, fleet.clock.key
+        async with watch_keys(context.metadata, keys, [model.segment_prefix]) as watch:
+            step = partial(self._drive_round, rounds, publisher, watch)
+            # The failure of an added model must not cost the default one its leader.
+            await self._repeat_step(step, may_release=context is self._context)
+
+    async def _drive_round(self, rounds: _ModelRounds, publisher: Publisher, watch: Watch) -> None:
+        view = await read_view(rounds.context)
         time = self._clock.get_round_time(view)
-        if time is not None and (
-            await self._participation.update_plan(view, publisher, time.now)
-            or await update_pace(self._context, self.fleet, view, time.now)
-            or await update_fleet_values(self._context, view, self.fleet)
-            or await advance_round(self._context, publisher, view, *time)
-            or await advance_rollouts(self._context, view, time.now)
-        ):
+        if time is not None and await rounds.take_step(publisher, view, time):
             return
+        if time is not None and view.clock.window and view.control.models.added:
+            view = await self._drive_simulated_models(view, time)
         seconds = _ROUND_POLL_SECONDS + count_updates(publisher.segments) * _POLL_SECONDS_PER_UPDATE
         await self._clock.wait_for_time(view, watch, seconds)
 
-    async def _repeat_step(self, step: Callable[[], Awaitable[None]]) -> None:
+    async def _drive_simulated_models(self, view: ClusterView, time: RoundTime) -> ClusterView:
+        """A simulated clock waits for every model. Return the view whose round ends first."""
+        views, earlier = [view], self._simulated_models
+        self._simulated_models = {}
+        for model in view.control.models.added:
+            context = await load_context(self._context, model.model_id)
+            state = earlier.get(model.model_id)
+            if state is None or state[0].context is not context:
+                state = _ModelRounds(context, self.get_scanner(context)), Publisher(context)
+            rounds, publisher = self._simulated_models[model.model_id] = state
+            while await rounds.take_step(publisher, added_view := await read_view(context), time):
+                pass
+            views.append(added_view)
+        return min(views, key=lambda item: item.schedule.get_deadline(time.now))
+
+    async def _repeat_step(
+        self, step: Callable[[], Awaitable[None]], may_release: bool = True
+    ) -> None:
         release_count = math.inf
         while True:
             try:
@@ -101,7 +168,7 @@ class Leader:
                 _logger.warning("leader_step_failed", error=str(error))
                 renewal_count = self._lease.renewal_count
                 release_count = min(release_count, renewal_count + _TOLERATED_RENEWAL_COUNT)
-                if renewal_count >= release_count:
+                if may_release and renewal_count >= release_count:
                     _logger.error("leader_makes_no_progress", error=str(error))
                     self._lease.request_release()
                     release_count = math.inf

@@ -6,6 +6,7 @@ from sparsefed.coordinator.models.keys import BLOB_HOLD_PREFIX
 from sparsefed.coordinator.models.records import BlobHold
 from sparsefed.coordinator.models.store import ModelStore
 from sparsefed.coordinator.state.records import decode_value, encode_value
+from sparsefed.coordinator.state.transactions import read_record
 from sparsefed.errors import InputError
 from sparsefed.storage.metadata import get_key_range, scan_prefix
 
@@ -33,6 +34,10 @@ async def renew_hold(model: ModelStore, name: str, head_version: int) -> bool:
         value = encode_value(replace(hold, version=head_version))
         await model.metadata.transact({entry.key: entry.revision}, {entry.key: value})
     return True
+
+
+async def read_hold(model: ModelStore, name: str) -> BlobHold | None:
+    return await read_record(model.metadata, _get_hold_key(model, name), BlobHold)
 
 
 async def delete_hold(model: ModelStore, name: str) -> None:

@@ -16,11 +16,20 @@ QUALITY_PREFIX = "quality/"
 PLAN_KEY = "plan"
 OBSERVATIONS_KEY = "observations"
 ROLLOUTS_KEY = "rollouts"
+ADDED_MODEL_NAMESPACE = "models/"
 
 
 def get_model_prefix(model_id: int) -> str:
     """The default model has none, so no stored key had to move. See journal/state-owners.md."""
-    return "" if model_id == DEFAULT_MODEL_ID else f"models/{model_id}/"
+    return "" if model_id == DEFAULT_MODEL_ID else f"{ADDED_MODEL_NAMESPACE}{model_id}/"
+
+
+def get_blob_kind(model_id: int, kind: str) -> str:
+    return get_model_prefix(model_id).replace("/", "_") + kind
+
+
+def remove_model_prefix(key: str) -> str:
+    return key.split("/", 2)[-1] if key.startswith(ADDED_MODEL_NAMESPACE) else key
 
 
 def get_segment_prefix(base_version: int) -> str:

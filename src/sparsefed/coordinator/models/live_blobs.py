@@ -1,10 +1,17 @@
 """The kinds of a model's blobs, and which of them are still needed."""
 
+import sys
 from collections.abc import Mapping
 
 from sparsefed.coordinator.fleet.store import FleetStore
 from sparsefed.coordinator.models.blob_holds import apply_holds
-from sparsefed.coordinator.models.keys import CHECKPOINT_KEY, HEAD_KEY, MODEL_KEY, ROLLOUTS_KEY
+from sparsefed.coordinator.models.keys import (
+    CHECKPOINT_KEY,
+    HEAD_KEY,
+    MODEL_KEY,
+    ROLLOUTS_KEY,
+    get_blob_kind,
+)
 from sparsefed.coordinator.models.records import Checkpoint, Head, StoredModel
 from sparsefed.coordinator.models.store import ModelStore
 from sparsefed.coordinator.rollouts.records import NO_ROLLOUTS, Rollouts
@@ -19,6 +26,7 @@ SNAPSHOT_KIND = "snapshot"
 CHECKPOINT_KIND = "checkpoint"
 PREVIOUS_CHECKPOINT_KIND = "previous_checkpoint"
 SAVED_KIND = "saved"
+INITIAL_WEIGHTS_KIND = "initial_weights"
 
 
 def compute_watermarks(values: Mapping[str, bytes]) -> dict[str, int]:
@@ -36,6 +44,17 @@ def compute_watermarks(values: Mapping[str, bytes]) -> dict[str, int]:
         MOVES_KIND: min(head.oldest_version, checkpoint_version),
         SNAPSHOT_KIND: head.oldest_version,
     }
+
+
+def qualify_watermarks(model_id: int, watermarks: Mapping[str, int]) -> dict[str, int]:
+    """Return `watermarks` by the kinds in the keys of this model's blobs."""
+    return {get_blob_kind(model_id, kind): version for kind, version in watermarks.items()}
+
+
+def get_final_watermarks(model_id: int) -> dict[str, int]:
+    """Return those of a removed model, which needs no blob."""
+    kinds = [*compute_watermarks({}), INITIAL_WEIGHTS_KIND]
+    return qualify_watermarks(model_id, dict.fromkeys(kinds, sys.maxsize))
 
 
 def list_required_blobs(
@@ -57,9 +76,7 @@ async def list_live_blobs(model: ModelStore) -> tuple[dict[str, int], list[BlobP
     )
     entries += filter(None, head_entries)
     values = {entry.key.removeprefix(model_prefix): entry.value for entry in entries}
-    watermarks = {
-        model.get_blob_kind(kind): version for kind, version in compute_watermarks(values).items()
-    }
+    watermarks = qualify_watermarks(model.model_id, compute_watermarks(values))
     head = decode_value(Head, values[HEAD_KEY]) if HEAD_KEY in values else Head()
     if settings is None:  # A restore writes the head before the blobs.
         values.pop(HEAD_KEY, None)

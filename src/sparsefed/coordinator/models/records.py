@@ -34,6 +34,8 @@ class BlobHold(Record, frozen=True):
     version: int
     """The head at the last renewal."""
     watermarks: dict[str, int]
+    start_version: int = 0
+    """For an added model: a head from after the creation of the hold."""
 
 
 class PreviousModel(Record, frozen=True):
@@ -260,3 +262,5 @@ class StoredPlan(Record, frozen=True):
 
     plan: Plan
     schedule_origin: float
+    device_count: int = 0
+    """The enrolled devices. An enrollment plans again only for the default model."""

@@ -38,11 +38,18 @@ from sparsefed.coordinator.state.transactions import (
 from sparsefed.errors import InputError
 from sparsefed.protocol.messages import DEFAULT_MODEL_ID, compute_digest
 from sparsefed.storage.blobs import BlobPointer
-from sparsefed.storage.metadata import Entry, MetadataStore, MetadataUnavailableError, scan_prefix
+from sparsefed.storage.metadata import (
+    Entry,
+    MetadataStore,
+    MetadataUnavailableError,
+    get_prefix_end,
+    scan_prefix,
+)
 
 VERSION_PAGE_SIZE = 1024
 """The records of one range read, and of one archive. The stored archives depend on it."""
 
+ADDED_BLOB_PREFIX = keys.ADDED_MODEL_NAMESPACE.replace("/", "_")
 _QUALITY_TRANSACTION_BYTES = 1 << 20
 
 
@@ -70,7 +77,7 @@ class ModelStore:
 
     def get_blob_kind(self, kind: str) -> str:
         """Return the first part of this model's blob keys. Each such part has its own watermark."""
-        return self.key_prefix.replace("/", "_") + kind
+        return keys.get_blob_kind(self.model_id, kind)
 
     async def read_head(self) -> Head | None:
         return await run_query(self.metadata, self.head)
@@ -93,6 +100,17 @@ class ModelStore:
                 "them is changed, damaged or missing. Copy both from another node or from an "
                 "enrollment directory"
             )
+
+    def create_model(self, transaction: Transaction, model: StoredModel, epoch: Epoch) -> None:
+        """Start an added model at version 0. `transaction` must also register it."""
+        self.set_head(transaction, Head(), revision=0)
+        transaction.puts[self.stored_model.key] = encode_value(model)
+        transaction.puts[self.epoch.key] = encode_value(epoch)
+
+    def delete_model(self, transaction: Transaction) -> None:
+        """Delete every key of an added model. `transaction` must also unregister it."""
+        assert self.key_prefix
+        transaction.delete_ranges.append((self.key_prefix, get_prefix_end(self.key_prefix)))
 
     def set_head(self, transaction: Transaction, head: Head, revision: int) -> None:
         """`head` must result from the head at `revision` by one of `head_transitions`."""

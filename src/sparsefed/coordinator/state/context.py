@@ -1,7 +1,7 @@
 """What a coordinator process gets from its node."""
 
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from pathlib import Path
 
@@ -57,6 +57,27 @@ class CoordinatorContext:
     async def write_blob(self, kind: str, version: int, data: BlobData) -> BlobPointer:
         """Write a blob of this model, which no other model's garbage collection deletes."""
         return await self.blobs.write(self.model.get_blob_kind(kind), version, data)
+
+    default_context: "CoordinatorContext | None" = None
+    """Set in the context of an added model."""
+    added_contexts: dict[int, "CoordinatorContext"] = field(default_factory=dict, init=False)
+    """The cache of `model_contexts.load_context`, by model ID."""
+
+    def select_model(
+        self, model_id: int, manifest: Manifest, model_version: int
+    ) -> "CoordinatorContext":
+        """Return the context of an added model, whose leader computes every sum by itself."""
+        context = replace(
+            self,
+            model_id=model_id,
+            manifest=manifest,
+            model_version=model_version,
+            cache_directory=self.cache_directory / "models" / str(model_id),
+            merge_peers=None,
+            default_context=self,
+        )
+        vars(context)["log"] = self.log
+        return context
 
     def replace_metadata(self, metadata: MetadataStore) -> "CoordinatorContext":
         """Return a copy that uses `metadata`, a wrapper of the same store, and the same caches."""

@@ -18,6 +18,7 @@ from sparsefed.coordinator.models.records import Head, Rollback
 from sparsefed.coordinator.models.versions import check_version_is_retained
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control_parts import split_control
+from sparsefed.coordinator.state.model_shares import check_model_settings, check_other_models
 from sparsefed.coordinator.state.records import Control
 from sparsefed.coordinator.state.site_budgets import check_sites_after_change
 from sparsefed.coordinator.state.transactions import Transaction
@@ -175,7 +176,11 @@ async def change_settings(
         if observed_revision not in (None, view.revisions.settings):
             return None
         settings = change(view.control.settings)
+        check_model_settings(view.control, settings)
         control = apply_settings_to_current_model(context.manifest, view, settings)
+        if control.models.added:
+            registry = split_control(control).settings.models
+            await check_other_models(context, registry, control.plan.daily_bytes)
         transaction = set_plan(context, view, control)
         context.fleet.set_settings(transaction, split_control(control).settings)
         transaction.compare_revision(context.model.head, view.revisions.head)

@@ -13,6 +13,8 @@ from sparsefed.budget.participation import ParticipationPeak
 from sparsefed.budget.plan import Plan
 from sparsefed.budget.progress import Progress
 from sparsefed.budget.settings import Settings
+from sparsefed.coordinator.fleet.registry import ModelRegistry
+from sparsefed.protocol.messages import DEFAULT_MODEL_ID
 from sparsefed.storage.blobs import MEMBERSHIP_KEY as MEMBERSHIP_KEY
 from sparsefed.storage.blobs import BlobPointer, get_incarnation_key
 
@@ -138,6 +140,11 @@ class Control(Record, frozen=True):
     """The `surges.AlarmSums.device_limit` with which `alarm_curve` was computed."""
     interval_seconds: int = 0
     """The median of the devices' row intervals. 0: none has reported one."""
+    models: ModelRegistry = ModelRegistry()
+    model_id: int = DEFAULT_MODEL_ID
+    """Of the model that `settings`, `plan` and the observations belong to."""
+    fleet_settings: Settings | None = None
+    """For an added model: the stored settings, which are also the default model's."""
 
 
 def get_change_key(change_number: int) -> str:

@@ -48,6 +48,7 @@ from sparsefed.coordinator.models.keys import (
     SEGMENT_PREFIX,
     SNAPSHOT_PREFIX,
     VERSION_PREFIX,
+    remove_model_prefix,
 )
 from sparsefed.coordinator.models.records import (
     BlobHold,
@@ -131,7 +132,11 @@ SCHEMA = {
 
 def find_schema(key: str) -> KeySchema | None:
     """Return None for a key of a later release."""
-    return SCHEMA.get("".join(key.partition("/")[:2]))
+    own_key = remove_model_prefix(key)
+    schema = SCHEMA.get("".join(own_key.partition("/")[:2]))
+    if schema and own_key != key and schema.policy is BackupPolicy.HEADER:
+        return schema._replace(policy=BackupPolicy.COPIED)  # Nothing reads it without the settings.
+    return schema
 
 
 def select_values(values: Mapping[str, bytes], *policies: BackupPolicy) -> dict[str, bytes]:

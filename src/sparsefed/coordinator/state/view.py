@@ -18,7 +18,7 @@ from sparsefed.coordinator.models.records import Head
 from sparsefed.coordinator.rollouts.records import NO_ROLLOUTS, Rollouts
 from sparsefed.coordinator.state.cluster_time import find_cluster_time, get_earliest_time
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.control_parts import ControlParts, join_control
+from sparsefed.coordinator.state.control_parts import ControlParts, join_added_control, join_control
 from sparsefed.coordinator.state.records import Control, decode_value
 from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.coordinator.state.transactions import (
@@ -36,6 +36,10 @@ _rollouts_by_digest: LRUCache[bytes, Rollouts] = LRUCache(32)
 
 class ModelChangedError(MetadataUnavailableError):
     """This process has the manifest of another model than the cluster's, and will be restarted."""
+
+
+class ModelRemovedError(ModelChangedError):
+    """The cluster no longer has the added model of a context."""
 
 
 class RestoreInProgressError(MetadataUnavailableError):
@@ -107,12 +111,16 @@ async def read_view_with(
     view_queries: list[RecordQuery[object]] = [model.head, fleet.clock, fleet.settings]
     view_queries += [devices.counts, model.observations, model.plan]
     run = context.log.run_queries if reads_log else partial(run_queries, context.metadata)
-    results = await run([*view_queries, *queries])
+    default_plan = context.default_context.model.plan if context.default_context else None
+    results = await run([*view_queries, *queries, *filter(None, [default_plan])])
     head, settings = results.get_result(model.head), results.get_result(fleet.settings)
     if head is not None and settings is None:
         if await is_migration_pending(context.metadata):
             raise MetadataUnavailableError("the metadata has not been migrated yet")
         raise RestoreInProgressError(RestoreInProgressError.MESSAGE)
+    added_model = settings.models.find_by_id(context.model_id) if settings else None
+    if default_plan and settings and not added_model:
+        raise ModelRemovedError(f"the cluster has no model with the ID {context.model_id}")
     clock, counts = results.get_result(fleet.clock), results.get_result(devices.counts)
     observations, plan = results.get_result(model.observations), results.get_result(model.plan)
     if not (head and clock and settings and counts and observations and plan):
@@ -131,9 +139,14 @@ async def read_view_with(
             raise MetadataUnavailableError("the record of the rollouts is missing")
         _rollouts_by_digest[digest] = rollouts
     now = find_cluster_time(clock, context.node_name)
+    parts = ControlParts(settings, counts, observations, plan)
+    if added_model and default_plan and (budget := results.get_result(default_plan)):
+        control = join_added_control(parts, added_model, budget.plan.daily_bytes)
+    else:
+        control = join_control(parts)
     view = ClusterView(
         head=head,
-        control=join_control(ControlParts(settings, counts, observations, plan)),
+        control=control,
         clock=clock,
         revisions=Revisions(*map(results.get_revision, view_queries)),
         time=get_earliest_time(clock) if now is None else now,

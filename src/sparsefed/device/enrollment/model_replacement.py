@@ -19,8 +19,12 @@ from sparsefed.device.state.state_files import load_record, write_state
 from sparsefed.device.state.storage import DirectoryStorage
 from sparsefed.errors import InputError
 from sparsefed.model.digest import compute_model_digest
+from sparsefed.model.manifest import Manifest, TensorSpec
 from sparsefed.protocol.manifest_transfer import decompress_manifest
 from sparsefed.protocol.messages import Identity, ModelOffer, Reply, Verdict
+
+PLACEHOLDER_MANIFEST = Manifest((TensorSpec("placeholder", (1,)),), widths=(1.0,))
+"""Of an added model, until its first offer."""
 
 _FILE_NAME = "model"
 _RETIRED_FILE_NAME = re.compile(r"(shell|download)-\d+|copy-\d+-\d+|update")
@@ -98,7 +102,7 @@ def accept_offer(agent: Agent, host: Host, identity: Identity, offer: ModelOffer
         identity.epoch_id,
         offer.manifest,
         agent.file_digest,
-        version_offset=agent.get_next_version(),
+        version_offset=agent.get_next_version() - (agent.manifest is PLACEHOLDER_MANIFEST),
         has_retired_files=is_retired,
     )
     try:

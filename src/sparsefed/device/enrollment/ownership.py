@@ -22,7 +22,12 @@ from sparsefed.device.state.budget import BUDGET_FILE_NAME
 from sparsefed.device.state.epochs import EpochStore
 from sparsefed.device.state.origin import ORIGIN_FILE_NAME
 from sparsefed.device.state.state_files import check_format, load_record, write_state
-from sparsefed.device.state.storage import DirectoryStorage, MemoryStorage, StateStorage
+from sparsefed.device.state.storage import (
+    DirectoryStorage,
+    MemoryStorage,
+    StateStorage,
+    delete_state_directory,
+)
 from sparsefed.errors import InputError
 from sparsefed.protocol import credentials
 from sparsefed.protocol.messages import MOVE_TAG_BYTES, IssuedCredential, Reply, compute_digest
@@ -185,6 +190,8 @@ def discard_foreign_state(
     for name, cause in causes.items():
         observer.record_state_loss(name, cause)
         storage.delete(name)
+    if not is_same_unit or stored.has_foreign_rows or not is_same_location:
+        _discard_added_state(storage, has_foreign_rows_only=is_same_unit)
     if is_in_use and causes:  # The next agent deletes what this one's host still writes.
         raise EnrollmentChanged("the state was of an earlier enrollment; restart the agent")
     if successor and not is_same_unit:
@@ -192,6 +199,15 @@ def discard_foreign_state(
         epochs.load()
         epochs.set_version_offset(successor.version_offset)
     write_state(storage, _OWNER_FILE_NAME, owner)
+
+
+def _discard_added_state(storage: DirectoryStorage, has_foreign_rows_only: bool) -> None:
+    for directory in (storage.directory / credentials.MODELS_DIRECTORY_NAME).glob("*"):
+        if has_foreign_rows_only:
+            for name in _TELEMETRY_FILE_NAMES:
+                DirectoryStorage(directory).delete(name)
+        else:
+            delete_state_directory(directory)
 
 
 def _is_same_enrollment(

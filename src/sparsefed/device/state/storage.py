@@ -129,3 +129,11 @@ class MemoryStorage:
 
     def delete(self, name: str) -> None:
         self.files.pop(name, None)
+
+
+def delete_state_directory(directory: Path) -> None:
+    """It must have only files. `shutil` would take 0.5 MB of the smallest tier's memory."""
+    for path in directory.iterdir():
+        path.unlink()
+    directory.rmdir()
+    sync_directory(directory.parent)

@@ -17,6 +17,7 @@ from sparsefed.coordinator.devices.records import (
     Receipt,
     decode_record,
     encode_record,
+    select_model,
 )
 from sparsefed.coordinator.devices.revocations import ContestedExchange, Revocation
 from sparsefed.coordinator.devices.summary_row import REVOKED, SUMMARY_BYTES, SUMMARY_DTYPE
@@ -47,11 +48,14 @@ class RecordEditor:
     def __init__(
         self,
         history: RevocationHistory,
-        receipts: Mapping[int, Receipt],
+        receipts: Mapping[int, Mapping[int, Receipt]],
         id_hashes: NDArray[np.uint32],
         revoked_ids: Collection[str],
     ) -> None:
-        """`id_hashes` are those of all records. The operator has named `revoked_ids`."""
+        """`id_hashes` are those of all records. The operator has named `revoked_ids`.
+
+        `receipts` are by model ID, and then by device number.
+        """
         self.device_numbers: dict[str, int] = {}
         """The current number of each ID that is revoked, named or used twice, among others."""
         self._history = history
@@ -75,13 +79,11 @@ class RecordEditor:
         self, batch: RecordBatch, exchanges: Mapping[int, list[ContestedExchange]]
     ) -> RecordBatch:
         values = list(batch.values)
-        for number, record in self._decode_candidates(batch, self._receipts, exchanges):
-            device_id, receipt = record.enrollment.device_id, self._receipts.get(number)
-            if receipt and receipt.sequence > record.progress.receipt.sequence:
-                version = receipt.base_version
-                record = record.replace_progress(
-                    receipt=receipt, selected_version=None, acknowledged_version=version
-                )
+        for number, record in self._decode_candidates(batch, *self._receipts.values(), exchanges):
+            device_id = record.enrollment.device_id
+            for model_id, receipts in self._receipts.items():
+                if receipt := receipts.get(number):
+                    record = _add_receipt(record, model_id, receipt)
             is_replaced = number != self.device_numbers.get(device_id, number)
             if self._history.decide_revocation(
                 Revocation.from_record(number, record),
@@ -110,3 +112,13 @@ class RecordEditor:
                 is_candidate |= np.fromiter(map(selected.__contains__, column), bool, len(rows))
         for index in np.flatnonzero(is_candidate).tolist():
             yield numbers[index], decode_record(batch.values[index])
+
+
+def _add_receipt(record: DeviceRecord, model_id: int, receipt: Receipt) -> DeviceRecord:
+    selected = select_model(record, model_id)
+    if receipt.sequence <= selected.progress.receipt.sequence:
+        return record
+    selected = selected.replace_progress(
+        receipt=receipt, selected_version=None, acknowledged_version=receipt.base_version
+    )
+    return select_model(selected, record.model_id)

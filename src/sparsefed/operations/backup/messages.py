@@ -8,6 +8,7 @@ import msgspec
 from sparsefed.coordinator.devices.records import Receipt
 from sparsefed.coordinator.fleet.records import Clock
 from sparsefed.coordinator.state import records
+from sparsefed.protocol.messages import DEFAULT_MODEL_ID
 from sparsefed.storage.blobs import MAXIMUM_BLOB_BYTES, BlobPointer
 
 BATCH_BYTES = 4 << 20
@@ -45,22 +46,23 @@ class RecordBatch(msgspec.Struct, frozen=True, tag="records"):
 
 
 class ReceiptBatch(msgspec.Struct, frozen=True, tag="receipts"):
-    """`BackupContents.receipts`, which the records before it may lack."""
+    """One of `BackupContents.receipts`, by device number, which the records before it may lack."""
 
     receipts: dict[int, Receipt]
+    model_id: int = DEFAULT_MODEL_ID
 
 
 BackupPart = RecordBatch | BackupHeader | ReceiptBatch | BlobBatch | EntryBatch
 
 
 class BackupContents(msgspec.Struct, frozen=True):
-    """The metadata at one head, without the device records."""
+    """The metadata at one head of each model, without the device records."""
 
     header: BackupHeader
     values: dict[str, bytes]
     pointers: list[BlobPointer]
-    receipts: dict[int, Receipt]
-    """Each device's last acknowledgement since the backup began, by device number."""
+    receipts: list[ReceiptBatch]
+    """For each model, each device's last acknowledgement since the backup began."""
 
 
 class DirectoryState(msgspec.Struct, frozen=True):

@@ -23,10 +23,11 @@ from sparsefed.coordinator.devices.records import (
 )
 from sparsefed.coordinator.devices.revocations import create_page_puts
 from sparsefed.coordinator.fleet.keys import CLOCK_KEY, RESTORE_KEY, SETTINGS_KEY
-from sparsefed.coordinator.fleet.records import Clock, Restore, Sites
+from sparsefed.coordinator.fleet.records import Clock, Restore, Sites, StoredSettings
 from sparsefed.coordinator.models.epochs import create_epoch
 from sparsefed.coordinator.models.keys import EPOCH_KEY, HEAD_KEY
 from sparsefed.coordinator.models.records import Epoch, Head, StoredModel
+from sparsefed.coordinator.models.store import ModelStore
 from sparsefed.coordinator.state.cluster_secrets import (
     have_same_history,
     limit_overlaps,
@@ -35,6 +36,8 @@ from sparsefed.coordinator.state.cluster_secrets import (
 )
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import amend_replacement, apply_settings
+from sparsefed.coordinator.state.control_parts import split_control
+from sparsefed.coordinator.state.model_shares import check_model_settings
 from sparsefed.coordinator.state.records import (
     LAST_BACKUP_KEY,
     SECRETS_KEY,
@@ -68,6 +71,7 @@ from sparsefed.storage.metadata import Entry, MetadataUnavailableError, get_key_
 
 _CONCURRENT_WRITE_COUNT = 16
 _INTERRUPTION_MESSAGE = "a node restarted or another restore began; repeat the restore"
+_EMPTY_REMEDY = "A restore needs empty data directories on all nodes"
 _COPY_REMEDY = (
     "Copy the newest configuration directory of the backup's cluster to every node, and start "
     "them with empty data directories"
@@ -116,6 +120,8 @@ class Restorer:
                 _check_empty(
                     decode_value(Head, head.value), decode_value(DeviceCounts, counts.value)
                 )
+                if decode_value(StoredSettings, settings.value).models.last_id:
+                    raise InputError(f"the cluster has had an added model. {_EMPTY_REMEDY}")
                 comparisons |= {item.key: item.revision for item in (head, settings, counts)}
             elif previous is None:
                 raise MetadataUnavailableError("the cluster is not initialized yet")
@@ -171,6 +177,8 @@ class Restorer:
         comparisons[SECRETS_KEY] = secrets.revision if secrets else 0
         incarnations = await self._check_chunks(request.chunks)
         puts = await self._create_final_values(request)
+        for model in decode_view(request.header).control.models.added:
+            puts |= await _start_epoch(ModelStore(self._metadata, model.model_id))
         transaction = Transaction(comparisons | incarnations, puts)
         await start_log(self._metadata, transaction, request.chunks)
         if not await transaction.commit(self._metadata):
@@ -232,6 +240,7 @@ class Restorer:
             manifest = decompress_manifest(decode_value(StoredModel, request.model).manifest)
         if request.setting_changes:
             settings = apply_changes(control.settings, request.setting_changes)
+            check_model_settings(control, settings)
             # The sites are checked once their final budgets are known.
             control = apply_settings(manifest, dataclasses.replace(view, sites={}), settings)
         records = [self._node.load_site_budgets()]
@@ -251,7 +260,9 @@ class Restorer:
             raise InputError(f"{error}. Pass another to --site-setting") from error
         transaction = Transaction(puts=encode_control(control))
         if sites != view.sites:
-            self._context.fleet.set_sites(transaction, control.settings, Sites(sites))
+            self._context.fleet.set_sites(
+                transaction, split_control(control).settings, Sites(sites)
+            )
         return transaction.puts
 
     async def _merge_secrets(self, request: RestoreRequest) -> ClusterSecrets:
@@ -307,6 +318,13 @@ def merge_incarnations(incarnations: dict[str, int], others: Mapping[str, int]) 
         incarnations[key] = min(revision, incarnations.get(key, revision))
 
 
+async def _start_epoch(model: ModelStore) -> dict[str, bytes]:
+    """Return the new epoch of an added model, whose entries the restore has written."""
+    epoch, head = await model.read_epoch(), await model.read_head() or Head()
+    epoch = create_epoch(epoch.model_digest, head.version, epoch.earlier_model_digests)
+    return {model.epoch.key: encode_value(epoch)}
+
+
 def _is_restore(entry: Entry | None, restore_id: str) -> bool:
     return entry is not None and decode_value(Restore, entry.value).restore_id == restore_id
 
@@ -315,5 +333,5 @@ def _check_empty(head: Head, counts: DeviceCounts) -> None:
     if (device_count := sum(counts.by_tier.values())) or head.version:
         raise InputError(
             f"the cluster is not empty: it has {device_count:,} devices and version "
-            f"{head.version}. A restore needs empty data directories on all nodes"
+            f"{head.version}. {_EMPTY_REMEDY}"
         )

@@ -9,7 +9,7 @@ import msgspec
 import structlog
 from aiohttp import web
 
-from sparsefed.coordinator.models.blob_holds import HOLD_VERSION_COUNT, delete_hold, renew_hold
+from sparsefed.coordinator.models.blob_holds import HOLD_VERSION_COUNT
 from sparsefed.coordinator.state.cluster_secrets import get_restricted_overlap_end, read_secrets
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import LAST_BACKUP_KEY, ConfigurationState, encode_value
@@ -17,7 +17,12 @@ from sparsefed.coordinator.state.view import read_view
 from sparsefed.errors import InputError
 from sparsefed.operations.backup import messages
 from sparsefed.operations.backup.restore import Restorer
-from sparsefed.operations.backup.snapshot import begin_backup, read_contents
+from sparsefed.operations.backup.snapshot import (
+    begin_backup,
+    delete_holds,
+    read_contents,
+    renew_holds,
+)
 from sparsefed.operations.change_guard import guard_change
 from sparsefed.operations.json_bodies import create_json_response, read_body
 from sparsefed.operations.node import NodeInterface
@@ -54,7 +59,6 @@ class BackupRoutes:
             web.post(restore_path + "/finish", self._finish_restore),
             web.get(restore_path + "/restricted-overlap", self._get_restricted_overlap),
             web.get("/v1/clock", self._get_clock),
-            web.get("/v1/epoch", self._get_epoch),
         ]
 
     async def _begin_backup(self, request: web.Request) -> web.StreamResponse:
@@ -69,8 +73,7 @@ class BackupRoutes:
         return await _send_response(request, contents)
 
     async def _renew_hold(self, request: web.Request) -> bool:
-        head = (await read_view(self._context)).head
-        return await renew_hold(self._context.model, request.match_info["id"], head.version)
+        return await renew_holds(self._context, request.match_info["id"])
 
     async def _read_blobs(self, request: web.Request) -> web.StreamResponse:
         pointers = await _read_request(request, list[BlobPointer])
@@ -100,7 +103,7 @@ class BackupRoutes:
     async def _end_backup(self, request: web.Request) -> web.StreamResponse:
         """The request has the header's `configuration` if the backup is complete."""
         metadata = self._context.metadata
-        await delete_hold(self._context.model, request.match_info["id"])
+        await delete_holds(self._context, request.match_info["id"])
         if request.can_read_body:
             state = await _read_request(request, ConfigurationState)
             async with guard_change(request, metadata, {"last backup": state}) as guard:
@@ -149,9 +152,6 @@ class BackupRoutes:
 
     async def _get_clock(self, request: web.Request) -> web.Response:
         return create_json_response((await read_view(self._context)).clock)
-
-    async def _get_epoch(self, request: web.Request) -> web.Response:
-        return create_json_response(await self._context.model.read_epoch())
 
 
 async def _read_request(request: web.Request, body_type: type[BodyT]) -> BodyT:

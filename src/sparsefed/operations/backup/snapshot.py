@@ -1,24 +1,28 @@
 """Fixes the contents of a backup, while rounds continue."""
 
 from collections.abc import Mapping
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from sparsefed.coordinator.devices.records import Receipt
-from sparsefed.coordinator.models.blob_holds import create_hold
+from sparsefed.coordinator.models.blob_holds import create_hold, delete_hold, read_hold, renew_hold
 from sparsefed.coordinator.models.keys import SEGMENT_PREFIX, get_segment_prefix, get_version_key
 from sparsefed.coordinator.models.live_blobs import (
     SEGMENT_KIND,
     compute_watermarks,
     list_live_blobs,
     list_required_blobs,
+    qualify_watermarks,
 )
 from sparsefed.coordinator.models.records import BlobHold, Segment, StagedUpdate, VersionRecord
 from sparsefed.coordinator.models.segments import select_accepted
+from sparsefed.coordinator.models.store import ModelStore
 from sparsefed.coordinator.models.version_archive import read_archives
 from sparsefed.coordinator.state import records
 from sparsefed.coordinator.state.cluster_secrets import read_secrets
 from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.model_contexts import load_context, read_registry
 from sparsefed.coordinator.state.schema import (
     BackupPolicy,
     SnapshotGroup,
@@ -31,10 +35,12 @@ from sparsefed.errors import InputError
 from sparsefed.operations.backup.messages import (
     BackupContents,
     BackupHeader,
+    ReceiptBatch,
     compute_credential_digest,
 )
 from sparsefed.operations.node import NodeInterface
 from sparsefed.protocol.messages import Verdict
+from sparsefed.storage.blobs import BlobPointer
 from sparsefed.storage.metadata import scan_pages
 from sparsefed.version import VERSION_CODE
 
@@ -44,43 +50,99 @@ Updates = dict[int, list[StagedUpdate]]
 """By base version, in increasing order."""
 
 
+class _ModelContents(NamedTuple):
+    view: ClusterView
+    values: dict[str, bytes]
+    """By the complete key."""
+    pointers: list[BlobPointer]
+    receipts: ReceiptBatch
+
+
 async def begin_backup(context: CoordinatorContext, backup_id: str) -> int:
-    """Hold all blobs and segments from now on. Return the head's version."""
-    version = (await read_view(context)).head.version
-    watermarks, _ = await list_live_blobs(context.model)
-    await create_hold(context.model, backup_id, BlobHold(version, watermarks))
-    return (await read_view(context)).head.version
+    """Hold all blobs and segments from now on. Return the version of the default model's head."""
+    for added in await _list_added_contexts(context):
+        await create_hold(added.model, backup_id, await _hold_model(added, backup_id))
+    return (await _hold_model(context, backup_id)).start_version
+
+
+async def renew_holds(context: CoordinatorContext, backup_id: str) -> bool:
+    """Return False if one has expired."""
+    is_held = await renew_hold(context.model, backup_id, (await read_view(context)).head.version)
+    for added in await _list_added_contexts(context):
+        if await read_hold(added.model, backup_id) is None:
+            # It was added during the backup, so the records may lack any of its receipts.
+            await _hold_model(added, backup_id)
+        is_held &= await renew_hold(added.model, backup_id, (await read_view(added)).head.version)
+    return is_held
+
+
+async def delete_holds(context: CoordinatorContext, backup_id: str) -> None:
+    for model_id in (await read_registry(context.metadata)).list_ids():
+        await delete_hold(ModelStore(context.metadata, model_id), backup_id)
 
 
 async def read_contents(
     context: CoordinatorContext, node: NodeInterface, backup_id: str, start_version: int
 ) -> BackupContents:
-    """Return the state at the current head, with the acknowledgements since `start_version`."""
-    view, values = await _read_snapshot(context)
-    watermarks = compute_watermarks(values)
-    values = await _filter_segments(context, values, min(start_version, watermarks[SEGMENT_KIND]))
-    updates = list_updates(values, start_version, view.head.version)
-    if (expired_version := find_incomplete_version(values, updates)) is not None:
-        raise InputError(f"the backup stalled until version {expired_version} expired; repeat it")
+    """Return the state at the current heads, with the acknowledgements since the backup began."""
+    while True:
+        models = [await _read_model(context, start_version)]
+        for model in (view := models[0].view).control.models.added:
+            added = await load_context(context, model.model_id)
+            hold = await read_hold(added.model, backup_id)
+            models.append(await _read_model(added, hold.start_version if hold else 0))
+        # The settings in the header include those of every model.
+        if len({item.view.revisions.settings for item in models}) == 1:
+            break
+    values = {key: value for item in models for key, value in item.values.items()}
     # In this order, the digest is of every secret that a device record or `configuration` names.
     configuration = replace(await node.read_configuration_state(), backup_time=view.time)
     secret = (await read_secrets(context)).current
     digest = compute_credential_digest(secret, node.device_authority_certificate)
     header_values = select_values(values, BackupPolicy.HEADER)
-    first_segment_key = get_segment_prefix(watermarks[SEGMENT_KIND])
     return BackupContents(
         BackupHeader(backup_id, view.time, digest, header_values, configuration, VERSION_CODE),
+        select_values(values, BackupPolicy.COPIED),
+        list({pointer.key: pointer for item in models for pointer in item.pointers}.values()),
+        [item.receipts for item in models],
+    )
+
+
+async def _list_added_contexts(context: CoordinatorContext) -> list[CoordinatorContext]:
+    registry = await read_registry(context.metadata)
+    return [await load_context(context, model.model_id) for model in registry.added]
+
+
+async def _hold_model(context: CoordinatorContext, backup_id: str) -> BlobHold:
+    """Store a hold, and return it with the `start_version` that is known only afterwards."""
+    version = (await read_view(context)).head.version
+    watermarks, _ = await list_live_blobs(context.model)
+    await create_hold(context.model, backup_id, BlobHold(version, watermarks))
+    return BlobHold(version, watermarks, (await read_view(context)).head.version)
+
+
+async def _read_model(context: CoordinatorContext, start_version: int) -> _ModelContents:
+    view, values = await _read_snapshot(context)
+    watermarks, model_id = compute_watermarks(values), context.model_id
+    values = await _filter_segments(context, values, min(start_version, watermarks[SEGMENT_KIND]))
+    updates = list_updates(values, start_version, view.head.version)
+    if (expired_version := find_incomplete_version(values, updates)) is not None:
+        raise InputError(f"the backup stalled until version {expired_version} expired; repeat it")
+    first_segment_key = get_segment_prefix(watermarks[SEGMENT_KIND])
+    receipts = {
+        item.device_number: Receipt(item.sequence, item.digest, version, Verdict.ACKNOWLEDGED)
+        for version, items in updates.items()
+        for item in items
+    }
+    return _ModelContents(
+        view,
         {
-            key: value
-            for key, value in select_values(values, BackupPolicy.COPIED).items()
+            context.model.key_prefix + key: value
+            for key, value in values.items()
             if not SEGMENT_PREFIX <= key < first_segment_key
         },
-        list({item.key: item for item in list_required_blobs(values, watermarks)}.values()),
-        {
-            item.device_number: Receipt(item.sequence, item.digest, version, Verdict.ACKNOWLEDGED)
-            for version, items in updates.items()
-            for item in items
-        },
+        list_required_blobs(values, qualify_watermarks(model_id, watermarks)),
+        ReceiptBatch(receipts, model_id),
     )
 
 
@@ -120,14 +182,16 @@ def find_incomplete_version(values: Mapping[str, bytes], updates: Updates) -> in
 
 async def _read_snapshot(context: CoordinatorContext) -> tuple[ClusterView, dict[str, bytes]]:
     """A segment that arrives meanwhile may be included or not, because it brings its receipts."""
-    metadata = context.metadata
+    metadata, prefix = context.metadata, context.model.key_prefix
     while True:
         archives = await read_archives(context.model)
-        queries = [RecordQuery(key, lambda entry: entry) for key in list_keys(SnapshotGroup.HEAD)]
+        keys = [prefix + key for key in list_keys(SnapshotGroup.HEAD)]
+        queries = [RecordQuery(key, lambda entry: entry) for key in keys]
         view, results = await read_view_with(context, queries)
         entries = list(map(results.get_result, queries))
         ranges = [
-            (key, f"{key}{view.head.version + 1:010}") for key in list_keys(SnapshotGroup.VERSIONS)
+            (prefix + key, f"{prefix}{key}{view.head.version + 1:010}")
+            for key in list_keys(SnapshotGroup.VERSIONS)
         ]
         for key_range in ranges:
             async for page in scan_pages(metadata, key_range, _PAGE_SIZE):
@@ -136,4 +200,4 @@ async def _read_snapshot(context: CoordinatorContext) -> tuple[ClusterView, dict
         # archive deletes version records.
         is_same_window = (await read_view(context)).head.oldest_version == view.head.oldest_version
         if is_same_window and await read_archives(context.model) == archives:
-            return view, {entry.key: entry.value for entry in entries if entry}
+            return view, {item.key.removeprefix(prefix): item.value for item in entries if item}

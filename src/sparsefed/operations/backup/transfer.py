@@ -37,7 +37,6 @@ from sparsefed.operations.backup.messages import (
     DirectoryState,
     EntryBatch,
     EntryRequest,
-    ReceiptBatch,
     RecordBatch,
     RestoreRequest,
 )
@@ -218,14 +217,16 @@ def _download_parts(
         url = f"{route}/contents/{start_version}"
         contents = client.request_binary("GET", url, None, BackupContents)
         device_count = count_devices(decode_view(contents.header))
-        if max(contents.receipts, default=-1) < device_count == record_count:  # None has enrolled.
+        last_number = max(max(batch.receipts, default=-1) for batch in contents.receipts)
+        if last_number < device_count == record_count:  # None has enrolled.
             break
     if not device_count and _has_devices(path):
         raise InputError(
             f"the cluster has no devices, so its backup would replace {path} with an empty "
             "one. If the cluster has lost its disks, restore that file"
         )
-    yield from (contents.header, ReceiptBatch(contents.receipts))
+    yield contents.header
+    yield from contents.receipts
     batches = _split_batches(contents.pointers, lambda item: item.size, _BLOB_BATCH_SIZE)
     yield from post_in_parallel(client, f"{route}/blobs", batches, BlobBatch)
     values = (contents.values | pages).items()

@@ -15,16 +15,21 @@ from sparsefed.coordinator.models.keys import (
     EPOCH_KEY,
     HEAD_KEY,
     MODEL_KEY,
+    OBSERVATIONS_KEY,
+    PLAN_KEY,
     ROLLOUTS_KEY,
+    get_model_prefix,
     get_version_key,
+    remove_model_prefix,
 )
 from sparsefed.coordinator.models.live_blobs import (
     MOVES_KIND,
     SEGMENT_KIND,
     compute_watermarks,
     list_required_blobs,
+    qualify_watermarks,
 )
-from sparsefed.coordinator.models.records import Epoch, StoredModel
+from sparsefed.coordinator.models.records import Epoch, Head, StoredModel
 from sparsefed.coordinator.state.records import decode_value, encode_value
 from sparsefed.coordinator.state.schema import (
     BackupPolicy,
@@ -63,7 +68,7 @@ class BackupIndex:
         self._name = name
         self._blob_sizes: dict[str, int] = {}
         self._revocation_pages: list[bytes] = []
-        self._receipts: dict[int, Receipt] = {}
+        self._receipts: dict[int, dict[int, Receipt]] = {}
         self._id_hashes = array("I")
 
     def verify_parts(self, parts: Iterable[BackupPart]) -> Iterator[BackupPart]:
@@ -84,7 +89,7 @@ class BackupIndex:
                         self._refuse_backup(f"the record of device {len(self._id_hashes):,}")
                     self._id_hashes.frombytes(read_summaries(part)["id_hash"].astype("I").tobytes())
                 case ReceiptBatch():
-                    self._receipts |= part.receipts
+                    self._receipts.setdefault(part.model_id, {}).update(part.receipts)
             yield part
         if not hasattr(self, "header"):
             self._refuse_backup("a header")
@@ -150,23 +155,36 @@ class BackupIndex:
             )
 
     def _check_references(self) -> None:
-        view, watermarks = decode_view(self.header), compute_watermarks(self.values)
-        versions = range(max(watermarks[MOVES_KIND], 1), view.head.version + 1)
-        keys = set(map(get_version_key, versions))
-        if view.control.sites_digest:
-            keys.add(SITES_KEY)
-        if view.head.rollouts_digest:
-            keys.add(ROLLOUTS_KEY)
-        if view.head.model_version:
-            keys.add(MODEL_KEY)
-        if missing_keys := keys - self.values.keys():
-            self._refuse_backup(f"the record {min(missing_keys)!r}")
+        view = decode_view(self.header)
+        if view.control.sites_digest and SITES_KEY not in self.values:
+            self._refuse_backup(f"the record {SITES_KEY!r}")
         if missing_count := count_devices(view) - len(self._id_hashes):
             self._refuse_backup(f"{missing_count:,} device records")
-        if blob_key := self._find_missing_blob(list_required_blobs(self.values, watermarks)):
+        for model_id in view.control.models.list_ids():
+            self._check_model(model_id)
+
+    def _check_model(self, model_id: int) -> None:
+        prefix = get_model_prefix(model_id)
+        values = {
+            remove_model_prefix(key): value
+            for key, value in self.values.items()
+            if key == prefix + remove_model_prefix(key)
+        }
+        head = decode_value(Head, values[HEAD_KEY]) if HEAD_KEY in values else Head()
+        watermarks = compute_watermarks(values)
+        keys = {HEAD_KEY, EPOCH_KEY, PLAN_KEY, OBSERVATIONS_KEY}
+        keys.update(map(get_version_key, range(max(watermarks[MOVES_KIND], 1), head.version + 1)))
+        if head.rollouts_digest:
+            keys.add(ROLLOUTS_KEY)
+        if head.model_version or model_id:
+            keys.add(MODEL_KEY)
+        if missing_keys := keys - values.keys():
+            self._refuse_backup(f"the record {prefix + min(missing_keys)!r}")
+        pointers = list_required_blobs(values, qualify_watermarks(model_id, watermarks))
+        if blob_key := self._find_missing_blob(pointers):
             self._refuse_backup(f"the blob {blob_key}")
-        updates = list_updates(self.values, watermarks[SEGMENT_KIND], view.head.version)
-        if (version := find_incomplete_version(self.values, updates)) is not None:
+        updates = list_updates(values, watermarks[SEGMENT_KIND], head.version)
+        if (version := find_incomplete_version(values, updates)) is not None:
             self._refuse_backup(f"updates of version {version}")
 
     def _find_missing_blob(self, pointers: Iterable[BlobPointer]) -> str | None:

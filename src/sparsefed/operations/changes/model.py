@@ -3,19 +3,25 @@
 import asyncio
 import io
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from sparsefed.budget.memory import find_minimum_tier, fits_tier
 from sparsefed.budget.plan import Plan
 from sparsefed.budget.recipe import PRESETS
-from sparsefed.budget.settings import Settings
+from sparsefed.budget.settings import Settings, apply_changes
+from sparsefed.coordinator.fleet.registry import ModelRegistry
 from sparsefed.coordinator.leader.replacement import plan_new_model
 from sparsefed.coordinator.models.head_transitions import cancel_rollback, request_replacement
+from sparsefed.coordinator.models.live_blobs import INITIAL_WEIGHTS_KIND
 from sparsefed.coordinator.models.records import Head, Replacement, StoredModel
 from sparsefed.coordinator.models.segments import count_updates
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import REPLACED_MODEL_MESSAGE
+from sparsefed.coordinator.state.model_contexts import load_context
+from sparsefed.coordinator.state.model_shares import check_model_settings, check_other_models
 from sparsefed.coordinator.state.view import ClusterView, compare_plan, read_view, write_head
 from sparsefed.errors import InputError
 from sparsefed.model.conventions import check_new_manifest
@@ -27,9 +33,10 @@ from sparsefed.protocol.manifest_transfer import (
     compress_manifest,
     decompress_manifest,
 )
+from sparsefed.protocol.messages import DEFAULT_MODEL_ID
+from sparsefed.protocol.tiers import TIERS
 
 _FORMAT_KEY = "forecaster_format"
-_WEIGHTS_BLOB_KIND = "initial_weights"
 _MAXIMUM_MANIFEST_BUDGET_SHARE = 0.25
 
 
@@ -41,11 +48,7 @@ async def request_new_model(
     A pending replacement by another model is cancelled, also one that no leader can publish.
     `first_weights_path` is the initial_weights.npy of this node's configuration directory.
     """
-    compressed_manifest = compress_manifest(Manifest.from_json(request.manifest))
-    manifest = decompress_manifest(compressed_manifest)  # Exactly what nodes and devices will get.
-    check_new_manifest(manifest, has_initial_weights=request.initial_weights is not None)
-    weights = _decode_weights(request.initial_weights, manifest)
-    digest = await asyncio.to_thread(compute_model_digest, manifest, weights)
+    manifest, weights, digest = await decode_model(request.manifest, request.initial_weights)
     head = await context.model.read_head() or Head()
     is_current = (await context.model.read_epoch()).model_digest == digest
     if is_current and not (
@@ -58,9 +61,9 @@ async def request_new_model(
     if is_current:
         return not await _cancel_other_replacement(context, view, digest)
     changes = _keep_budget(view) | request.setting_changes
-    if manifest.attributes.get(_FORMAT_KEY) != context.manifest.attributes.get(_FORMAT_KEY):
-        changes = _reset_recipe(view.control.settings) | changes
-    _check_manifest_size(view, manifest, plan_new_model(manifest, view, changes, None).plan)
+    changes = reset_recipe(view.control.settings, context.manifest, manifest) | changes
+    changes |= await _check_beside_other_models(context, view, manifest, changes)
+    check_manifest_size(view, manifest, plan_new_model(manifest, view, changes, None).plan)
     if not await _cancel_other_replacement(context, view, digest):
         return True
     view = await read_view(context)
@@ -69,11 +72,11 @@ async def request_new_model(
     weights_blob = first_blob = None
     if weights is not None:
         np.save(content := io.BytesIO(), weights)
-        weights_blob = await context.write_blob(_WEIGHTS_BLOB_KIND, 0, content.getbuffer())
-    if first_weights_path and not view.head.model_version:
+        weights_blob = await context.write_blob(INITIAL_WEIGHTS_KIND, 0, content.getbuffer())
+    if first_weights_path and not (view.head.model_version or context.model_id):
         data = await asyncio.to_thread(first_weights_path.read_bytes)
-        first_blob = await context.write_blob(_WEIGHTS_BLOB_KIND, 0, data)
-    model = StoredModel(0, digest, compressed_manifest, weights_blob)
+        first_blob = await context.write_blob(INITIAL_WEIGHTS_KIND, 0, data)
+    model = StoredModel(0, digest, compress_manifest(manifest), weights_blob)
     replacement = Replacement(model, changes, first_model_weights=first_blob)
     await _seal_head(context, replacement, request.allow_below_quorum)
     return True
@@ -93,6 +96,7 @@ async def request_undo(context: CoordinatorContext, request: UndoRequest) -> boo
         raise InputError(REPLACED_MODEL_MESSAGE)
     previous, changes = current.previous, request.setting_changes
     manifest = decompress_manifest(previous.manifest)
+    changes = changes | await _check_beside_other_models(context, view, manifest, changes)
     control = plan_new_model(manifest, view, changes, previous)
     # A budget that was automatic for the previous model too returns to its earlier value.
     if control.settings.daily_bytes is None and previous.settings.daily_bytes is not None:
@@ -100,7 +104,7 @@ async def request_undo(context: CoordinatorContext, request: UndoRequest) -> boo
         control = plan_new_model(manifest, view, changes, previous)
     # A device that has been enrolled since must download the manifest.
     if sum(view.control.device_counts.values()) > previous.device_count:
-        _check_manifest_size(view, manifest, control.plan)
+        check_manifest_size(view, manifest, control.plan)
     if await _can_seal(context, view, request.allow_below_quorum):
         await context.blobs.read(previous.checkpoint)  # Without it, the head would stay sealed.
         model = StoredModel(
@@ -109,6 +113,65 @@ async def request_undo(context: CoordinatorContext, request: UndoRequest) -> boo
         replacement = Replacement(model, changes, is_undo=True)
         await _seal_head(context, replacement, request.allow_below_quorum)
     return True
+
+
+async def decode_model(
+    manifest_json: str, weights_data: bytes | None
+) -> tuple[Manifest, NDArray[np.float32] | None, bytes]:
+    """Return the manifest exactly as nodes and devices will get it, version 0 and the digest."""
+    manifest = decompress_manifest(compress_manifest(Manifest.from_json(manifest_json)))
+    check_new_manifest(manifest, has_initial_weights=weights_data is not None)
+    weights = _decode_weights(weights_data, manifest)
+    return manifest, weights, await asyncio.to_thread(compute_model_digest, manifest, weights)
+
+
+async def choose_minimum_tier(
+    context: CoordinatorContext, registry: ModelRegistry, manifest: Manifest
+) -> int:
+    """Return the tier from which on an added `manifest` fits beside the models of `registry`."""
+    others = [((await load_context(context, DEFAULT_MODEL_ID)).manifest, 0)]
+    for model in registry.added:
+        if model.model_id != context.model_id:
+            other = await load_context(context, model.model_id)
+            others.append((other.manifest, model.settings.minimum_tier or 0))
+    if (tier := find_minimum_tier(manifest, others)) is None:
+        raise InputError(
+            f"{manifest.parameter_count:,} parameters do not fit any tier's memory beside the "
+            "other models; choose fewer, or pass --minimum-tier to 'add-model'"
+        )
+    return tier
+
+
+async def _check_beside_other_models(
+    context: CoordinatorContext, view: ClusterView, manifest: Manifest, changes: dict[str, Any]
+) -> dict[str, int]:
+    """Raise InputError, or return the change that keeps a larger added model from small tiers."""
+    control = view.control
+    check_model_settings(control, settings := apply_changes(control.settings, changes))
+    if not control.models.added:
+        return {}
+    registry = control.models.replace_settings(context.model_id, settings)
+    await check_other_models(context, registry, settings.daily_bytes or control.plan.daily_bytes)
+    if manifest.parameter_count <= context.manifest.parameter_count:
+        return {}
+    if not context.model_id:
+        await _check_default_fits(context, registry, manifest)
+        return {}
+    tier = await choose_minimum_tier(context, registry, manifest)
+    return {"minimum_tier": max(tier, settings.minimum_tier or 0)}
+
+
+async def _check_default_fits(
+    context: CoordinatorContext, registry: ModelRegistry, manifest: Manifest
+) -> None:
+    added = [(m, (await load_context(context, m.model_id)).manifest) for m in registry.added]
+    for tier in TIERS:
+        held = {m.name: item for m, item in added if tier >= (m.settings.minimum_tier or 0)}
+        if held and not fits_tier(tier, [manifest, *held.values()]):
+            raise InputError(
+                f"the new model does not fit the {tier} MB tier beside {', '.join(held)}; remove "
+                "that first, and add it again afterwards"
+            )
 
 
 async def _cancel_other_replacement(
@@ -149,8 +212,10 @@ def _keep_budget(view: ClusterView) -> dict[str, object]:
     return {"daily_bytes": view.control.plan.daily_bytes} if is_automatic else {}
 
 
-def _reset_recipe(settings: Settings) -> dict[str, object]:
+def reset_recipe(settings: Settings, current: Manifest, manifest: Manifest) -> dict[str, object]:
     """Return the change that drops values which were tuned for another kind of model."""
+    if manifest.attributes.get(_FORMAT_KEY) == current.attributes.get(_FORMAT_KEY):
+        return {}
     has_own_downlink = settings.get_recipe().downlink != PRESETS[settings.preset].downlink
     return {} if has_own_downlink else {"recipe": None}  # The downlink cannot change.
 
@@ -164,9 +229,9 @@ def _decode_weights(data: bytes | None, manifest: Manifest) -> NDArray[np.float3
     return weights
 
 
-def _check_manifest_size(view: ClusterView, manifest: Manifest, plan: Plan) -> None:
+def check_manifest_size(view: ClusterView, manifest: Manifest, plan: Plan) -> None:
     site_budgets = [site.daily_bytes for site in view.sites.values() if site.daily_bytes]
-    lowest_budget = min([plan.daily_bytes, *site_budgets])
+    lowest_budget = int(plan.budget_share * min([plan.daily_bytes, *site_budgets]))
     limit = min(int(_MAXIMUM_MANIFEST_BUDGET_SHARE * lowest_budget), MAXIMUM_COMPRESSED_BYTES)
     if (size := len(compress_manifest(manifest))) > limit:
         raise InputError(

@@ -9,6 +9,8 @@ from msgspec.structs import asdict
 from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS, SiteSettings
 from sparsefed.coordinator.fleet.records import Sites
 from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.control_parts import split_control
+from sparsefed.coordinator.state.model_shares import check_other_models
 from sparsefed.coordinator.state.site_budgets import check_sites
 from sparsefed.coordinator.state.view import compare_plan, read_view
 from sparsefed.errors import InputError
@@ -41,10 +43,12 @@ async def change_site(context: CoordinatorContext, request: SiteRequest) -> Site
     settings = apply_site_changes(sites := dict(view.sites), request.site, request.changes)
     if "daily_bytes" in request.changes:
         check_sites({request.site: settings}, context.manifest, view.control)
+        registry, daily_bytes = view.control.models, view.control.plan.daily_bytes
+        await check_other_models(context, registry, daily_bytes, {request.site: settings})
     if view.revisions.settings != request.observed_revision:
         return None
     transaction = compare_plan(context, view)
-    context.fleet.set_sites(transaction, view.control.settings, Sites(sites))
+    context.fleet.set_sites(transaction, split_control(view.control).settings, Sites(sites))
     # After a change of the plan alone, `request.observed_revision` is still valid.
     is_committed = await transaction.commit(context.metadata)
     return settings if is_committed else await change_site(context, request)

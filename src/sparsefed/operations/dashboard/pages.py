@@ -58,6 +58,7 @@ class Dashboard:
         self._context = context
         self._node = node
         self._fleet = fleet
+        self._root_query = Query()
         self._environment = jinja2.Environment(
             loader=jinja2.PackageLoader("sparsefed.operations.dashboard"),
             autoescape=True,
@@ -72,7 +73,7 @@ class Dashboard:
             activities=ACTIVITIES,
             minimum_report_count=MINIMUM_REPORT_COUNT,
             node_name=node.name,
-            create_url=Query().create_url,
+            create_url=lambda **changes: self._root_query.create_url(**changes),
         )
 
     async def get_page(self, request: web.Request) -> web.Response:
@@ -92,6 +93,7 @@ class Dashboard:
             name, values = "unavailable", await self._read_outage(error)
         nonce = secrets.token_urlsafe()
         severity = get_severity(values["findings"])
+        self._root_query = Query(model=query.model)
         template = self._environment.get_template(f"{name}.html")
         page = template.render(values, query=query, severity=severity, nonce=nonce, message=message)
         headers = {

@@ -20,6 +20,7 @@ class Query(msgspec.Struct, frozen=True, omit_defaults=True):
     condition: str = ""
     search: str = ""
     page: int = 1
+    model: str = ""
 
     @property
     def rows(self) -> slice:

@@ -37,7 +37,7 @@ class FleetScanner:
     """Whoever asks for a scan refreshes `latest` for all other readers of this node."""
 
     def __init__(self, context: CoordinatorContext) -> None:
-        self._context = context
+        self.context = context
         self._lock = asyncio.Lock()
         self._polled_task: asyncio.Task[FleetScan] | None = None
         self._polled_end_time = 0.0
@@ -64,7 +64,7 @@ class FleetScanner:
     async def scan(self, view: ClusterView) -> FleetScan:
         """Read every row, and classify it at the time and with the settings of `view`."""
         async with self._lock:
-            start_time, context, head = time.monotonic(), self._context, view.head
+            start_time, context, head = time.monotonic(), self.context, view.head
             generation = (await read_secrets(context)).generation
             rollback_version = await self._find_rollback_version(head)
             untrained_version = max(self._reset_version, head.version - head.model_age)
@@ -88,9 +88,7 @@ class FleetScanner:
         if scan is not last_scan and not (is_recent and scan.device_count > SAMPLE_SIZE):
             numbers, sums = scan.list_surge_reporters(), AlarmSums()
             for start in range(0, len(numbers), _PAGE_SIZE):
-                page = await self._context.devices.read_optional(
-                    numbers[start : start + _PAGE_SIZE]
-                )
+                page = await self.context.devices.read_optional(numbers[start : start + _PAGE_SIZE])
                 for device in filter(None, page):
                     sums.add_report(device.record.progress.surge_report, scan.view.clock.day)
             self._alarms = scan, time.monotonic(), sums
@@ -104,8 +102,15 @@ class FleetScanner:
 
     async def _add_devices(self, scan: FleetScan, page_size: int, add_rows: kernel.Kernel) -> None:
         def read_page(table: RecordTable, start: int) -> tuple[NDArray[Any], NDArray[np.uint32]]:
-            rows = table.read_summaries(range(start, min(start + page_size, scan.device_count)))
-            return rows, scan.directory.find_sites(table, start, rows)
+            numbers = range(start, min(start + page_size, scan.device_count))
+            rows = self.context.devices.summarize_records(table, numbers)
+            sites = scan.directory.find_sites(table, start, rows)
+            if minimum_tier := scan.view.control.settings.minimum_tier:
+                sites[rows["tier"] < minimum_tier] = kernel.REPLACED_SITE  # They count nowhere.
+            return rows, sites
+
+        if self.context.default_context:  # Its rows are computed in the event loop.
+            page_size = _PAGE_SIZE
 
         # The compiled kernel releases the GIL, and takes over twice as long as reading a page.
         parts = [] if add_rows is kernel.add_rows_in_python else [scan, scan.create_part()]
@@ -134,8 +139,8 @@ class FleetScanner:
             return read(table)
 
         await asyncio.sleep(0)
-        position = self._context.log.table.get_position()
-        return await self._context.log.read(read_same_table, position.batch_id if position else 0)
+        position = self.context.log.table.get_position()
+        return await self.context.log.read(read_same_table, position.batch_id if position else 0)
 
     async def _run_polled_scan(self, view: ClusterView) -> FleetScan:
         scan = await self.scan(view)
@@ -145,7 +150,7 @@ class FleetScanner:
     async def _find_rollback_version(self, head: Head) -> int:
         """Return the version of the newest rollback, or 0."""
         first_version = max(self._searched_version + 1, head.oldest_version)
-        for record in await self._context.model.read_versions(first_version, head.version):
+        for record in await self.context.model.read_versions(first_version, head.version):
             if record.rollback_target is not None:
                 self._rollback_version = record.version
                 if record.rollback_target == 0:

@@ -1,0 +1,36 @@
+"""Which memory tiers can hold several built-in forecasters. See journal/several-models.md."""
+
+from collections.abc import Sequence
+
+from sparsefed.model.manifest import Manifest
+from sparsefed.protocol.tiers import TIERS, get_shell_count
+
+_TIER_SHARE = 0.5
+# The peak of an agent with one small model, and what each further one keeps in memory.
+_BASE_BYTES, _MODEL_BYTES = 54e6, 3e6
+# An agent holds the lattice of every model, but trains only one at a time.
+_LATTICE_BYTES_PER_PARAMETER, _TRAINING_BYTES_PER_PARAMETER = 1, 6
+
+
+def estimate_agent_bytes(tier: int, manifests: Sequence[Manifest]) -> float:
+    sizes = [manifest.shell_bounds[get_shell_count(tier, manifest)] for manifest in manifests]
+    return (
+        _BASE_BYTES
+        + _MODEL_BYTES * (len(sizes) - 1)
+        + _LATTICE_BYTES_PER_PARAMETER * sum(sizes)
+        + _TRAINING_BYTES_PER_PARAMETER * max(sizes)
+    )
+
+
+def fits_tier(tier: int, manifests: Sequence[Manifest]) -> bool:
+    return estimate_agent_bytes(tier, manifests) <= _TIER_SHARE * tier * 1e6
+
+
+def find_minimum_tier(manifest: Manifest, others: Sequence[tuple[Manifest, int]]) -> int | None:
+    """Return the tier from which on `manifest` fits beside `others`, each with its minimum tier."""
+    minimum_tier = None
+    for tier in reversed(TIERS):
+        if not fits_tier(tier, [manifest, *(item for item, first in others if tier >= first)]):
+            break
+        minimum_tier = tier
+    return minimum_tier

@@ -1,0 +1,81 @@
+"""Checks that every model can still be planned after a change to the budget or to its shares."""
+
+from msgspec.structs import replace
+
+from sparsefed.budget.planner import check_upload_budget, create_plan
+from sparsefed.budget.settings import Settings
+from sparsefed.budget.sites import SiteSettings
+from sparsefed.coordinator.fleet.registry import MODEL_SETTING_NAMES, ModelRegistry
+from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.model_contexts import load_context
+from sparsefed.coordinator.state.records import Control
+from sparsefed.coordinator.state.site_budgets import check_sites
+from sparsefed.coordinator.state.view import read_view
+from sparsefed.errors import InputError
+from sparsefed.protocol.messages import DEFAULT_MODEL_ID
+from sparsefed.protocol.models import DEFAULT_MODEL_NAME
+
+MINIMUM_SHARE = 0.01
+
+
+def check_model_settings(control: Control, settings: Settings) -> None:
+    """Raise InputError if `settings` change a value that is not the model's to change."""
+    for name in Settings.__struct_fields__:
+        if getattr(settings, name) == getattr(control.settings, name):
+            continue
+        if name == "minimum_tier":
+            raise InputError("minimum_tier is set when a model is added or replaced")
+        if control.model_id and name not in MODEL_SETTING_NAMES:
+            raise InputError(f"{name} applies to all models, so its change takes no model's name")
+        if name == "budget_share" and not (control.model_id and settings.budget_share):
+            raise InputError(
+                "only an added model has a budget_share, which must be a number; the default "
+                "model has the rest"
+            )
+
+
+def check_shares(registry: ModelRegistry) -> None:
+    for model in registry.added:
+        if not MINIMUM_SHARE <= model.budget_share <= 1 - MINIMUM_SHARE:
+            raise InputError(
+                f"budget_share must be between {MINIMUM_SHARE} and {1 - MINIMUM_SHARE}, "
+                f"not {model.budget_share:g}"
+            )
+    if registry.default_share < MINIMUM_SHARE:
+        raise InputError(
+            f"the added models would have {1 - registry.default_share:g} of the budget, and the "
+            f"default model needs at least {MINIMUM_SHARE}; lower a budget_share"
+        )
+
+
+async def check_other_models(
+    context: CoordinatorContext,
+    registry: ModelRegistry,
+    daily_bytes: int,
+    changed_sites: dict[str, SiteSettings] | None = None,
+) -> None:
+    """Raise InputError unless all models but that of `context` fit their new shares and budgets."""
+    check_shares(registry)
+    shares = {model.model_id: (model.name, model.budget_share) for model in registry.added}
+    shares[DEFAULT_MODEL_ID] = DEFAULT_MODEL_NAME, registry.default_share
+    shares.pop(context.model_id)
+    for model_id, (name, share) in shares.items():
+        other = await load_context(context, model_id)
+        view = await read_view(other)
+        control = view.control
+        try:
+            check_sites(changed_sites or {}, other.manifest, control)
+            if int(share * daily_bytes) < control.plan.share_bytes:
+                settings = replace(control.settings, daily_bytes=daily_bytes, budget_share=share)
+                plan = create_plan(other.manifest, settings, control.device_counts)
+                check_upload_budget(plan)
+                control = replace(control, settings=settings, plan=plan)
+                check_sites(view.sites, other.manifest, control)
+        except InputError as error:
+            raise InputError(describe_misfit(name, share, daily_bytes, error)) from error
+
+
+def describe_misfit(name: str, share: float, daily_bytes: int, error: InputError) -> str:
+    return (
+        f"the model {name!r} does not fit its share of {share:g} of {daily_bytes:,} bytes: {error}"
+    )

@@ -1,0 +1,1 @@
+"""Several models on one enrollment, wire meter and process."""

@@ -1,0 +1,147 @@
+"""Runs each own trainer of an added model on a thread, so that one that hangs stops no other model.
+
+The agent's thread waits for each call, and polls the hosts meanwhile. It also executes the
+trainer's `should_continue`, so no host or state is ever used by two threads.
+"""
+
+import queue
+import threading
+from collections.abc import Callable, Mapping
+from concurrent.futures import Future
+from contextlib import suppress
+from functools import partial
+from typing import Any, cast
+
+from sparsefed.device.agent import Agent
+from sparsefed.device.host import Host
+from sparsefed.device.models.added_model import IdleProgram, ModelProvider
+from sparsefed.device.models.peers import Peers
+from sparsefed.device.trainer import Trainer
+
+TrainerFactory = Callable[[Agent], Trainer]
+
+_POLL_SECONDS = 0.25
+TIMEOUT_SECONDS = 2.0
+"""How much longer a call may take once the default model's contact is late."""
+
+
+class TrainerTimeoutError(Exception):
+    """The call may still be running. The trainer gets no other until it has returned."""
+
+
+class OwnTrainers(ModelProvider):
+    """`factories` are by the name of a model. `host` is the default model's."""
+
+    def __init__(self, factories: Mapping[str, TrainerFactory], host: Host) -> None:
+        self._factories = dict(factories)
+        self._host = host
+        self._threads: dict[str, _TrainerThread] = {}
+
+    def has_model(self, name: str) -> bool:
+        return name in self._factories
+
+    def open_model(self, name: str, agent: Agent, peers: Peers) -> tuple[Trainer, Host]:
+        if name not in self._threads:
+            self._threads[name] = _TrainerThread(name, self._host, peers)
+        thread = self._threads[name]
+        trainer = _ThreadedTrainer(thread.call(partial(self._factories[name], agent)), thread)
+        return cast(Trainer, trainer), _TrainerHost(self._host, trainer, thread)
+
+
+class _TrainerThread:
+    """A daemon, because an executor's thread that hangs would keep the process from exiting."""
+
+    def __init__(self, name: str, host: Host, peers: Peers) -> None:
+        self._name = name
+        self._host = host
+        self._peers = peers
+        self._calls: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
+        self._result: Future[Any] | None = None
+        self._callbacks: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
+        self._is_abandoned = False
+        threading.Thread(target=self._run_calls, name=f"trainer {name}", daemon=True).start()
+
+    @property
+    def is_blocked(self) -> bool:
+        return self._result is not None and not self._result.done()
+
+    def call(self, function: Callable[[], Any]) -> Any:
+        if self.is_blocked:
+            raise TrainerTimeoutError(
+                f"an earlier call of the trainer {self._name} has not returned"
+            )
+        result = self._result = Future()
+        callbacks = self._callbacks = queue.SimpleQueue()
+        result.add_done_callback(lambda _: callbacks.put(lambda: None))
+        self._is_abandoned, deadline = False, None
+        self._calls.put(partial(_set_result, result, function))
+        try:
+            while not result.done():
+                with suppress(queue.Empty):
+                    callbacks.get(timeout=_POLL_SECONDS)()
+                    continue
+                self._peers.poll()
+                if deadline is None and self._peers.must_stop_training():
+                    deadline = self._host.get_uptime() + TIMEOUT_SECONDS
+                if deadline is not None and self._host.get_uptime() > deadline:
+                    raise TrainerTimeoutError(
+                        f"the trainer {self._name} has neither returned nor called "
+                        "should_continue, and the default model's contact is late"
+                    )
+        finally:
+            self._is_abandoned = True
+        return result.result()
+
+    def forward_callback(self, should_continue: Callable[[], bool]) -> bool:
+        """Called by the trainer. Return False once the agent's thread has stopped waiting."""
+        result: Future[bool] = Future()
+        self._callbacks.put(lambda: result.set_result(should_continue()))
+        while not self._is_abandoned:
+            with suppress(TimeoutError):
+                return result.result(_POLL_SECONDS)
+        return False
+
+    def _run_calls(self) -> None:
+        while True:
+            self._calls.get()()
+
+
+def _set_result(result: Future[Any], function: Callable[[], Any]) -> None:
+    try:
+        result.set_result(function())
+    except BaseException as error:
+        result.set_exception(error)
+
+
+class _ThreadedTrainer:
+    """It has the optional methods that `trainer` has."""
+
+    def __init__(self, trainer: Trainer, thread: _TrainerThread) -> None:
+        self._trainer = trainer
+        self._thread = thread
+
+    def train(self, *arguments: Any) -> Any:
+        callback = partial(self._thread.forward_callback, arguments[-1])
+        train: Callable[..., bool] = self._trainer.train
+        return self._thread.call(partial(train, *arguments[:-1], callback))
+
+    def __getattr__(self, name: str) -> Any:
+        if not callable(method := getattr(self._trainer, name)):
+            return method
+
+        def call_method(*arguments: Any, **options: Any) -> Any:
+            if self._thread.is_blocked:  # The model still gets its versions.
+                return None
+            return self._thread.call(partial(method, *arguments, **options))
+
+        return call_method
+
+
+class _TrainerHost(IdleProgram):
+    def __init__(self, host: Host, trainer: _ThreadedTrainer, thread: _TrainerThread) -> None:
+        super().__init__(host)
+        self._has_data: Callable[[], object] = getattr(trainer, "has_training_data", lambda: True)
+        self._thread = thread
+
+    def has_training_data(self) -> bool:
+        return not self._thread.is_blocked and bool(self._has_data())

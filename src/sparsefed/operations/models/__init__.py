@@ -1,0 +1,1 @@
+"""Several models on one cluster: their routes, their addition and their removal."""

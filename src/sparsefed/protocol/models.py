@@ -1,0 +1,26 @@
+"""How a device learns about the models that train beside the default one."""
+
+import zlib
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from sparsefed.protocol.binary import encode_record
+
+DEFAULT_MODEL_NAME = "default"
+MODEL_NAME_PATTERN = r"[a-z][a-z0-9_-]{0,31}"
+SHARE_RESOLUTION = 10_000
+FIRST_AGENT_VERSION_CODE = 400
+"""Earlier agents run only the default model, so they get no announcement."""
+
+
+@dataclass(frozen=True, slots=True)
+class AnnouncedModel:
+    model_id: int
+    name: str
+    share_units: int
+    """Its guaranteed share of the budget, in units of 1 / `SHARE_RESOLUTION`."""
+
+
+def compute_model_checksum(models: Sequence[AnnouncedModel]) -> int:
+    """Return 0 for no models, so that a check-in of a fleet with one model omits the field."""
+    return zlib.crc32(b"".join(map(encode_record, models))) or int(bool(models))
