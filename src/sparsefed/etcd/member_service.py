@@ -348,14 +348,16 @@ class MemberService:
         directory, log = self._node.etcd_directory, self._exchange.report.log
         if get_local_version() != self._last_run_version:
             check_cluster_version(read_cluster_version(directory))
+        start_time = time.monotonic()
         problem = await find_damage(self._node, is_stopped=True)
+        seconds = 0.0 if problem else time.monotonic() - start_time
         if problem and not self._is_damage_tolerated:
             logger.error("etcd_data_corrupt", path=str(directory), error=problem)
             self._failed_start_count = MAXIMUM_FAILED_START_COUNT
             return None
         adopt_unmarked_database(directory)
         member_id = log.member_id if log else None
-        return EtcdStart({self._node.name: self._peer_url}, member_id=member_id, damage=problem)
+        return EtcdStart({self._node.name: self._peer_url}, None, member_id, problem, seconds)
 
     async def _prepare_cold_start(self, logs: Logs) -> EtcdStart | None:
         """Return None if the agreed `logs` do not let this node start."""
@@ -387,7 +389,7 @@ class MemberService:
         async with run_etcd(
             node.cluster_config, node.config, node.etcd_directory, start
         ) as process:
-            task = asyncio.create_task(monitor.run())
+            task = asyncio.create_task(monitor.run(start.check_seconds))
             process_exit = asyncio.create_task(asyncio.to_thread(process.wait))
             try:
                 await asyncio.wait([task, process_exit], return_when=asyncio.FIRST_COMPLETED)

@@ -106,14 +106,14 @@ class MemberMonitor:
         self._excluded_names: set[str] = set()
         """The voters that the operator has excluded since the database was last seen verified."""
 
-    async def run(self) -> StopCause:
+    async def run(self, start_check_seconds: float = 0.0) -> StopCause:
         """Return when the member must stop."""
         report = self._exchange.report
         try:
             async with aclosing(self._local_client), asyncio.TaskGroup() as tasks:
                 jobs = (
                     self._scrub_each_database(tasks),
-                    scrub_log(self._node, self._witnesses.check_request),
+                    scrub_log(self._node, self._witnesses.check_request, start_check_seconds),
                     self._witnesses.watch_start_damage(),
                     compact_history(self._local_client, self._node.is_quorum_slow),
                 )

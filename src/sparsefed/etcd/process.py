@@ -74,6 +74,8 @@ class EtcdStart(NamedTuple):
     """The ID with which the member runs, unless it forms a new cluster."""
     damage: str | None = None
     """What the check of the member's files has found, if no start was possible without them."""
+    check_seconds: float = 0.0
+    """The duration of that check, if it has found nothing."""
 
 
 def get_quota_bytes(config: ClusterConfig) -> int:

@@ -4,10 +4,12 @@
 the names of those in `records`, so the conversions in both directions follow from the names.
 """
 
+import functools
+from collections.abc import Callable
+from operator import attrgetter
 from typing import Any, Self, TypeVar
 
-import msgspec
-from msgspec.structs import asdict, astuple
+from msgspec.structs import asdict, astuple, replace
 
 from sparsefed.coordinator.devices import records
 from sparsefed.coordinator.state.records import Record
@@ -79,14 +81,27 @@ class FlatRecord(Record, frozen=True):
 
     def to_record(self) -> records.DeviceRecord:
         """Return the record of the default model."""
-        fields = asdict(self) | asdict(self.ledger)
-        fields["transfer"] = records.Transfer.from_parts(*astuple(self.ledger.transfer))
-        return records.DeviceRecord(  # A migration's time depends on this.
-            msgspec.convert(self, records.Enrollment, from_attributes=True),
-            msgspec.convert(self.ledger, records.Ledger, from_attributes=True),
-            msgspec.convert(self, records.AgentReport, from_attributes=True),
-            _select_fields(records.ModelProgress, fields),
+        transfer = records.Transfer.from_parts(*astuple(self.ledger.transfer))
+        return records.DeviceRecord(
+            _copy_fields(self, records.Enrollment),
+            _copy_fields(self, records.Ledger),
+            _copy_fields(self, records.AgentReport),
+            replace(_copy_fields(self, records.ModelProgress), transfer=transfer),
         )
+
+
+def _copy_fields(flat: FlatRecord, part_type: type[PartT]) -> PartT:
+    names, get_values = _create_getter(part_type)
+    return part_type(**dict(zip(names, get_values(flat), strict=False)))
+
+
+@functools.cache
+def _create_getter(part_type: type[Record]) -> tuple[list[str], Callable[[FlatRecord], Any]]:
+    """A migration's time depends on this, and `msgspec.convert` takes twice as long."""
+    paths = {name: name for name in FlatRecord.__struct_fields__}
+    paths |= {name: f"ledger.{name}" for name in FlatLedger.__struct_fields__}
+    names = [name for name in part_type.__struct_fields__ if name in paths]
+    return names, attrgetter(*map(paths.__getitem__, names))
 
 
 def _select_fields(part_type: type[PartT], fields: dict[str, Any]) -> PartT:

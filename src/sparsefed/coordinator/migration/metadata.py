@@ -68,6 +68,7 @@ async def migrate_metadata(
 
     `report_state` gets the reason why the node is not ready yet, and finally an empty one.
     """
+    idle_revision = None  # After a conflict, this node continues only if the progress stays at it.
     while True:
         (entry,) = await metadata.read([FORMAT_KEY])
         if entry is None:
@@ -84,8 +85,13 @@ async def migrate_metadata(
         if progress.batch_index is None:
             report_state("")
             return
-        if not await _move_devices(metadata, blobs, entry.revision, progress, report_state):
-            await asyncio.sleep(_BACKOFF_SECONDS if progress.batch_index else 0)
+        if idle_revision not in (None, entry.revision):  # Another node is advancing.
+            report_state(_describe_progress(progress.batch_index))
+        elif await _move_devices(metadata, blobs, entry.revision, progress, report_state):
+            continue
+        if progress.batch_index:
+            idle_revision = entry.revision
+            await asyncio.sleep(_BACKOFF_SECONDS)
 
 
 async def list_migrated_chunks(metadata: MetadataStore) -> list[BlobPointer]:
@@ -144,7 +150,7 @@ async def _move_devices(
     batches = deque([prepare_batch(first_index)])
     try:
         for index in itertools.count(first_index):
-            report_state(f"migrating the metadata, at device {index * _BATCH_SIZE:,}")
+            report_state(_describe_progress(index))
             if (step := await batches.popleft()) is None:
                 break
             # Only a node whose step has committed prepares batches ahead.
@@ -162,6 +168,10 @@ async def _move_devices(
             task.add_done_callback(discard_outcome)
             task.cancel()
     return await _finish_migration(metadata, Transaction({FORMAT_KEY: revision}), progress)
+
+
+def _describe_progress(batch_index: int) -> str:
+    return f"migrating the metadata, at device {batch_index * _BATCH_SIZE:,}"
 
 
 async def _prepare_batch(

@@ -25,11 +25,18 @@ from sparsefed.storage.scrubbing import MINIMUM_INTERVAL_SECONDS
 
 RECHECK_SECONDS = 2.0
 CORE_SHARE = 0.003
+_START_CHECK_FACTOR = 10
 
 
-async def scrub_log(node: Node, check_request: asyncio.Event) -> NoReturn:
-    """Raise CorruptMemberError if a problem persists, unlike one from a concurrent write."""
-    previous_problem, seconds = None, RECHECK_SECONDS
+async def scrub_log(
+    node: Node, check_request: asyncio.Event, start_check_seconds: float
+) -> NoReturn:
+    """Raise CorruptMemberError if a problem persists, unlike one from a concurrent write.
+
+    A check before the start that took long is not repeated soon, which would slow a migration.
+    """
+    previous_problem = None
+    seconds = max(RECHECK_SECONDS, _START_CHECK_FACTOR * start_check_seconds)
     while True:
         if previous_problem:
             await asyncio.sleep(RECHECK_SECONDS)
