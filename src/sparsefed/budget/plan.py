@@ -62,6 +62,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """The duration of the fast pace. The default is that of release 0.2.0."""
     is_outdated: bool = False
     """True if a migration has changed the settings, until the leader plans again."""
+    minimum_update_count: int = 0
+    """A version moves no published weight of a shell that fewer of its updates cover."""
     privacy: PrivacyPlan | None = None
     """Set if, and only if, the cluster has local differential privacy."""
     budget_share: float = 1.0

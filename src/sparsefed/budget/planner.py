@@ -178,6 +178,7 @@ def _plan_fleet(
         fast_seconds=planner.fast_seconds,
         input_noise=compute_input_noise(device_count),
         wide_round_share=planner.wide_round_share,
+        minimum_update_count=settings.minimum_update_count or 0,
         privacy=create_privacy_plan(settings, device_count),
     )
 

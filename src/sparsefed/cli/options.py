@@ -15,6 +15,7 @@ SETTING_OPTIONS: dict[str, tuple[Callable[[str], float], str]] = {
     "quorum": (int, "the fewest updates that a version is built from"),
     "round_seconds": (float, "the time from a round's start to its deadline"),
     "cohort_size": (int, "the devices selected per round"),
+    "minimum_update_count": (int, "serve or export nothing that fewer updates have changed"),
     "daily_bytes": (int, "each device's wire bytes per UTC day"),
 }
 """The parser and the help text of each field of `Settings` that has an option."""

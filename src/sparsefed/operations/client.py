@@ -44,6 +44,7 @@ from sparsefed.operations.enrollment import (
     deduplicate_inventory,
     interleave_sites,
 )
+from sparsefed.operations.erasure import ERASURE_PATH
 from sparsefed.operations.messages import RollbackRequest, StagedUpdateStatus
 from sparsefed.operations.models.messages import (
     MODEL_PARAMETER,
@@ -316,6 +317,10 @@ class OperatorClient:
         """Revoke all of `device_ids`, or none if one is unknown."""
         self._change_devices("/v1/devices/revoke", device_ids)
 
+    def erase_devices(self, device_ids: Iterable[str]) -> None:
+        """Like `revoke_devices`, and remove their names, sites and reports from the cluster."""
+        self._change_devices(ERASURE_PATH, device_ids, f"{ERASURE_PATH}?dry_run")
+
     def list_revocation_pages(self) -> list[bytes]:
         """Return the pages of `coordinator.devices.revocations`."""
         return self.request("GET", REVOCATIONS_PATH, None, list[bytes], _LONG_TIMEOUT_SECONDS)
@@ -405,10 +410,12 @@ class OperatorClient:
     def _change_rollouts(self, method: str, path: str, body: object) -> RolloutStatus:
         return self.request(method, path, body, RolloutStatus, _LONG_TIMEOUT_SECONDS)
 
-    def _change_devices(self, change_path: str, device_ids: Iterable[str]) -> None:
+    def _change_devices(
+        self, change_path: str, device_ids: Iterable[str], check_path: str = "/v1/devices/status"
+    ) -> None:
         """Change all of `device_ids`, or none if one is unknown."""
         batches = list(_split_batches(list(device_ids)))
-        for path in ("/v1/devices/status", change_path):
+        for path in (check_path, change_path):
             for batch in batches:
                 self.request("POST", path, batch, object, _LONG_TIMEOUT_SECONDS)
 

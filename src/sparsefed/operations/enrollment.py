@@ -12,6 +12,7 @@ import msgspec
 import structlog
 from msgspec.structs import replace
 
+from sparsefed.coordinator.devices.erasure import is_pseudonym
 from sparsefed.coordinator.devices.records import DeviceCounts, DeviceRecord, Enrollment
 from sparsefed.coordinator.devices.revocations import (
     LAST_PAGE_QUERY,
@@ -89,6 +90,8 @@ class EnrollmentRequest(msgspec.Struct, frozen=True):
     """Whether a dry run returns the secrets, provided that the request would change no record."""
     sharing: Sharing | None = None
     """`None`: a known device, and the replacement of a revoked one, keeps its setting."""
+    erased_ids: Annotated[frozenset[str], _BATCH_LIMIT] = frozenset()
+    """The devices whose revocation has only a pseudonym."""
 
     def __post_init__(self) -> None:
         digests = self.factory_key_digests
@@ -97,6 +100,12 @@ class EnrollmentRequest(msgspec.Struct, frozen=True):
 
     def add_revocations(self, index: RevocationIndex) -> Self:
         """Return the request with those revocations of `index` that concern its rows."""
+        erased = index.find_erased(row.device_id for row in self.devices)
+        request = replace(self, erased_ids=self.erased_ids.union(item.device_id for item in erased))
+        request = request._add_named_revocations(RevocationIndex(erased)) if erased else request
+        return request._add_named_revocations(index)
+
+    def _add_named_revocations(self, index: RevocationIndex) -> Self:
         digests, device_ids = self.factory_key_digests, {row.device_id for row in self.devices}
         # Keys are compared if both the row and the revocation have one, and else IDs.
         revoked_ids = {
@@ -156,6 +165,8 @@ class EnrollmentResponse(msgspec.Struct, frozen=True):
     is_privacy_yearly: bool = False
     checked_in_ids: list[str] = []
     """With `privacy_epsilon`: the devices that already have an allowance."""
+    erased_ids: list[str] = []
+    """The revoked devices that have no record under their ID."""
 
 
 @dataclass
@@ -167,6 +178,7 @@ class EnrollmentReport:
     moved_ids: list[str] = field(default_factory=list)
     unshared_ids: list[str] = field(default_factory=list)
     checked_in_ids: list[str] = field(default_factory=list)
+    erased_ids: list[str] = field(default_factory=list)
 
     def merge(self, other: Self) -> None:
         self.reused_key_ids += other.reused_key_ids
@@ -174,6 +186,7 @@ class EnrollmentReport:
         self.moved_ids += other.moved_ids
         self.unshared_ids += other.unshared_ids
         self.checked_in_ids += other.checked_in_ids
+        self.erased_ids += other.erased_ids
 
 
 class _EnrollmentResult(NamedTuple):
@@ -195,6 +208,8 @@ def check_inventory_row(row: InventoryRow) -> None:
     """Raise InputError unless `row` can be enrolled."""
     check_name("device_id", row.device_id)
     check_name("site", row.site)
+    if is_pseudonym(row.device_id):
+        raise InputError(f"device_id {row.device_id!r} has the form of an erased device's")
     if row.tier not in TIERS:
         raise InputError(f"device {row.device_id!r}: tier {row.tier} is not one of {TIERS}")
 
@@ -404,6 +419,11 @@ class _EnrollmentBatch:
         self, row: InventoryRow, device: StoredDevice | None, request: EnrollmentRequest
     ) -> None:
         key_digest = request.factory_key_digests.get(row.device_id)
+        if device is None and row.device_id in request.erased_ids and not request.replace_revoked:
+            is_other_unit = key_digest not in self._revoked_digests
+            if row.device_id in request.revoked_ids or not is_other_unit:
+                self.report.erased_ids.append(row.device_id)  # A revoked record would name it.
+                return
         if device is None and row.device_id in request.revoked_ids and not request.replace_revoked:
             number, skipped = self._add_new_device(row, key_digest, is_revoked=True)
             if key_digest and key_digest not in self._revoked_digests:

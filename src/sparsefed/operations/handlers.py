@@ -13,15 +13,20 @@ import structlog
 from aiohttp import web
 
 from sparsefed.budget.settings import apply_changes
+from sparsefed.coordinator.devices.erasure import is_pseudonym
 from sparsefed.coordinator.devices.flat_records import FlatRecord
-from sparsefed.coordinator.devices.revocations import REVOCATIONS_PATH, read_pages
+from sparsefed.coordinator.devices.revocations import (
+    REVOCATIONS_PATH,
+    read_redacted_pages,
+    replace_redacted_pages,
+)
 from sparsefed.coordinator.devices.totals.activity import DeviceState
 from sparsefed.coordinator.devices.totals.classification import DeviceClassifier
 from sparsefed.coordinator.devices.totals.summary import LISTED_SITE_COUNT
 from sparsefed.coordinator.downloads.differences import DifferenceStore
 from sparsefed.coordinator.gateway.quarantine import end_quarantine, start_quarantine
 from sparsefed.coordinator.models.version_archive import read_version_history
-from sparsefed.coordinator.models.versions import check_version_is_retained
+from sparsefed.coordinator.models.versions import check_version_is_readable
 from sparsefed.coordinator.rollouts.changes import resolve_version
 from sparsefed.coordinator.state.cluster_secrets import SECRETS_QUERY
 from sparsefed.coordinator.state.context import CoordinatorContext
@@ -47,6 +52,7 @@ from sparsefed.operations.enrollment import (
     Registrar,
     compute_retired_secret_digests,
 )
+from sparsefed.operations.erasure import ERASURE_PATH, check_erasable, erase_devices
 from sparsefed.operations.fleet import FleetMonitor
 from sparsefed.operations.json_bodies import create_json_response, read_json_body
 from sparsefed.operations.messages import (
@@ -94,6 +100,7 @@ class OperatorHandlers:
             web.get(r"/v1/devices/search/{first_number:\d{1,10}}", self.search_devices),
             web.post("/v1/devices/enroll", self.enroll_devices),
             web.post("/v1/devices/revoke", self.revoke_devices),
+            web.post(ERASURE_PATH, self.erase_devices),
             web.get(REVOCATIONS_PATH, self.list_revocation_pages),
             web.post("/v1/devices/quarantine", self.quarantine_devices),
             web.post("/v1/devices/release", self.release_devices),
@@ -195,6 +202,7 @@ class OperatorHandlers:
             privacy_epsilon=view.control.settings.privacy_epsilon,
             is_privacy_yearly=view.control.settings.is_privacy_yearly,
             checked_in_ids=report.checked_in_ids,
+            erased_ids=report.erased_ids,
             retired_secret_digests=compute_retired_secret_digests(secrets, cluster_secrets),
         )
         return create_json_response(response)
@@ -206,8 +214,21 @@ class OperatorHandlers:
         _logger.info("devices_revoked", device_ids=device_ids, caller=request.remote)
         return create_json_response(None)
 
+    async def erase_devices(self, request: web.Request) -> web.Response:
+        """With the query parameter `dry_run`, it only checks that the devices are known."""
+        device_ids = await read_json_body(request, DeviceIds)
+        await check_erasable(self._context, device_ids)
+        if "dry_run" not in request.query:
+            async with self._guard_devices(request, device_ids, "revoked") as context:
+                await erase_devices(
+                    context, [name for name in device_ids if not is_pseudonym(name)]
+                )
+            await replace_redacted_pages(self._context.metadata)
+            _logger.info("devices_erased", device_count=len(device_ids), caller=request.remote)
+        return create_json_response(None)
+
     async def list_revocation_pages(self, request: web.Request) -> web.Response:
-        return create_json_response(await read_pages(self._context.metadata))
+        return create_json_response(await read_redacted_pages(self._context.metadata))
 
     async def quarantine_devices(self, request: web.Request) -> web.Response:
         device_ids = await read_json_body(request, DeviceIds)
@@ -284,7 +305,7 @@ class OperatorHandlers:
         buffer = io.BytesIO()
         async with self._lattice_lock:
             view = await read_view(self._context)
-            check_version_is_retained(view.head, version, view.rollouts.saved)
+            await check_version_is_readable(self._context, view, version)
             np.save(buffer, await DifferenceStore(self._context).read_lattice(version))
         return web.Response(body=buffer.getvalue())
 

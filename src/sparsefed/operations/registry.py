@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Sequence
 
+from sparsefed.coordinator.devices.erasure import is_erased
 from sparsefed.coordinator.devices.records import DeviceRecord
 from sparsefed.coordinator.devices.store import StoredDevice
 from sparsefed.coordinator.state.context import CoordinatorContext
@@ -15,7 +16,7 @@ DEVICE_PAGE_SIZE = 4096
 async def omit_replaced_devices(
     context: CoordinatorContext, devices: Sequence[StoredDevice]
 ) -> list[StoredDevice]:
-    """Return `devices` without the revoked ones whose ID has a newer record."""
+    """Omit the erased devices, and the revoked ones whose ID has a newer record."""
     revoked_ids = list(
         {
             device.record.enrollment.device_id
@@ -28,6 +29,7 @@ async def omit_replaced_devices(
         device
         for device in devices
         if current.get(device.record.enrollment.device_id, device).number == device.number
+        and not is_erased(device.record)
     ]
 
 

@@ -99,6 +99,8 @@ def run_command(arguments: argparse.Namespace) -> int:
         change_pin(client, arguments)
         rollouts = client.set_gate(arguments.gate) if arguments.gate else client.get_rollouts()
     for name, (parse_number, _) in SETTING_OPTIONS.items():
+        if name == "minimum_update_count" and state.settings.minimum_update_count is None:
+            continue
         source = _AUTOMATIC if getattr(state.settings, name) is None else "fixed"
         value = _format_value(getattr(state.plan, name), source, is_count=parse_number is int)
         print(f"{name} = {value} ({source})")

@@ -44,7 +44,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         if arguments.inventory:
             rows, key_digests = read_factory_inventory(arguments.inventory)
             revocations = collect_revocations(load_config(arguments.config), client)
-            skipped_ids, reused_key_ids, moved_ids = provision_devices(
+            skipped_ids, reused_key_ids, moved_ids, erased_ids = provision_devices(
                 client,
                 rows,
                 key_digests,
@@ -58,7 +58,11 @@ def run_command(arguments: argparse.Namespace) -> int:
                 print(notice, file=sys.stderr)
             if skipped_ids:
                 save_revocations(arguments, client.list_revocation_pages())
-                _report_skipped_rows(list(client.get_devices(skipped_ids)))
+                _report_skipped_rows(
+                    list(client.get_devices(sorted({*skipped_ids} - {*erased_ids})))
+                )
+            if erased_ids:
+                print(f"Erased devices skipped: {len(erased_ids):,}.", file=sys.stderr)
             device_count = len(rows) - len(skipped_ids)
             print(f"Devices provisioned: {device_count:,}. Each enrolls at its first boot.")
         if arguments.image_directory:

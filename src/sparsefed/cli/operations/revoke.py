@@ -13,14 +13,19 @@ from sparsefed.cluster.config.revocation_files import save_pages
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_config_argument(parser)
     add_device_arguments(parser)
+    parser.add_argument(
+        "--erase",
+        action="store_true",
+        help="also remove their IDs, sites and reports from the cluster and from later backups",
+    )
 
 
 def run_command(arguments: argparse.Namespace) -> int:
     device_ids = list_selected_devices(arguments)
     with connect_operator(arguments) as client:
-        client.revoke_devices(device_ids)
+        (client.erase_devices if arguments.erase else client.revoke_devices)(device_ids)
         save_revocations(arguments, client.list_revocation_pages())
-    print(f"Devices revoked: {len(device_ids):,}.")
+    print(f"Devices revoked{' and erased' if arguments.erase else ''}: {len(device_ids):,}.")
     return 0
 
 

@@ -2,10 +2,16 @@
 
 import os
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig
-from sparsefed.coordinator.devices.revocations import Revocation, compute_page_name, decode_pages
+from sparsefed.coordinator.devices.revocations import (
+    Revocation,
+    compute_page_name,
+    decode_pages,
+    redact_pages,
+)
 from sparsefed.errors import InputError
 from sparsefed.files import create_directory, sync_directory, write_with_cleanup
 from sparsefed.operations.client import OperatorClient
@@ -27,13 +33,19 @@ def load_page(path: Path) -> bytes:
 
 
 def load_pages(config: ClusterConfig) -> list[bytes]:
-    return list(map(load_page, list_page_paths(config)))
+    while True:
+        with suppress(FileNotFoundError):  # A node has just replaced a page after an erasure.
+            return list(map(load_page, filter(Path.exists, list_page_paths(config))))
 
 
 def save_pages(config: ClusterConfig, pages: Iterable[bytes]) -> None:
-    """Write those of `pages` whose file is absent or corrupt."""
-    directory = config.directory / _DIRECTORY_NAME
-    for page in pages:
+    """Write those of `pages` whose file is absent or corrupt, and delete erased device IDs."""
+    directory, paths = config.directory / _DIRECTORY_NAME, {}
+    for path in list_page_paths(config):
+        with suppress(FileNotFoundError, InputError):
+            paths[load_page(path)] = path
+    replacements = redact_pages({*pages, *paths})
+    for page in set(replacements.values()) - paths.keys():
         path = directory / f"{compute_page_name(page)}.json"
         if not path.exists() or path.read_bytes() != page:
             create_directory(directory, 0o777)
@@ -42,6 +54,9 @@ def save_pages(config: ClusterConfig, pages: Iterable[bytes]) -> None:
                 os.chown(directory, owner.st_uid, owner.st_gid)
             write_with_cleanup(path, [page], mode=0o644, keeps_owner=True)
             sync_directory(config.directory)
+    for page, path in paths.items():
+        if replacements[page] != page:
+            path.unlink(missing_ok=True)
 
 
 def collect_revocations(config: ClusterConfig, client: OperatorClient) -> set[Revocation]:

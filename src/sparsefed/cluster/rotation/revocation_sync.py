@@ -13,6 +13,7 @@ from sparsefed.coordinator.devices.revocations import (
     create_page_puts,
     create_revocation_puts,
     read_pages,
+    replace_redacted_pages,
 )
 from sparsefed.coordinator.devices.store import DeviceStore
 from sparsefed.coordinator.devices.summary_row import REVOKED
@@ -32,12 +33,13 @@ async def store_saved_revocations(config: ClusterConfig, metadata: MetadataStore
     """Call it before the node serves, so that a restore on empty disks finds them."""
     paths = list_page_paths(config)
     stored_names = set(map(compute_page_name, await read_pages(metadata) if paths else []))
-    for path in paths:
-        if path.stem not in stored_names:
-            try:
-                await metadata.transact({}, create_page_puts(load_page(path)))
-            except (OSError, InputError) as error:  # Each node and the operator have a copy.
-                _logger.error("revocations_not_loaded", error=str(error))
+    for path in (missing_paths := [path for path in paths if path.stem not in stored_names]):
+        try:
+            await metadata.transact({}, create_page_puts(load_page(path)))
+        except (OSError, InputError) as error:  # Each node and the operator have a copy.
+            _logger.error("revocations_not_loaded", error=str(error))
+    if missing_paths:  # The node may have missed an erasure, or the cluster may have.
+        await replace_redacted_pages(metadata)
 
 
 async def maintain_revocation_files(config: ClusterConfig, context: CoordinatorContext) -> None:

@@ -13,6 +13,7 @@ from typing import NoReturn
 import structlog
 
 from sparsefed.coordinator.devices import keys, log_pages
+from sparsefed.coordinator.devices.erasure import LAST_ERASURE_KEY
 from sparsefed.coordinator.devices.log_format import (
     BATCH_KIND,
     SEED_REVISION,
@@ -29,7 +30,12 @@ from sparsefed.coordinator.models.store import ModelStore
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.model_contexts import read_registry
 from sparsefed.coordinator.state.records import decode_value, encode_value
-from sparsefed.coordinator.state.transactions import Transaction, run_queries, run_query
+from sparsefed.coordinator.state.transactions import (
+    RecordQuery,
+    Transaction,
+    run_queries,
+    run_query,
+)
 from sparsefed.storage.blobs import BlobPointer, BlobStore, BlobUnavailableError
 from sparsefed.storage.metadata import (
     MetadataStore,
@@ -42,6 +48,8 @@ from sparsefed.storage.metadata import (
 _MINIMUM_ENTRY_COUNT = 1024
 _MAXIMUM_ENTRY_COUNT = 25_000
 _DEVICES_PER_ENTRY = 4
+_ERASURE_SPEEDUP = 4
+_ERASURE_QUERY = RecordQuery(LAST_ERASURE_KEY, lambda entry: int(entry.value) if entry else -1)
 _CHECK_INTERVAL_SECONDS = 10.0
 _ATTEMPT_COUNT = 3
 _COMMIT_ATTEMPT_COUNT = 16
@@ -61,14 +69,20 @@ async def maintain_checkpoints(context: CoordinatorContext) -> NoReturn:
 
 
 async def is_checkpoint_due(context: CoordinatorContext) -> bool:
-    results = await run_queries(context.metadata, [CHECKPOINT_QUERY, context.devices.counts])
+    queries: list[RecordQuery[object]] = [CHECKPOINT_QUERY, context.devices.counts, _ERASURE_QUERY]
+    results = await run_queries(context.metadata, queries)
     checkpoint = results.get_result(CHECKPOINT_QUERY)
     counts, position = results.get_result(context.devices.counts), context.log.table.get_position()
     if not (checkpoint and counts and position):
         return False
     limit = max(sum(counts.by_tier.values()) // _DEVICES_PER_ENTRY, _MINIMUM_ENTRY_COUNT)
     entry_count = (position.page - checkpoint.position.page) * PAGE_ENTRY_COUNT
-    return entry_count >= min(limit, _MAXIMUM_ENTRY_COUNT)
+    limit = min(limit, _MAXIMUM_ENTRY_COUNT)
+    # Two checkpoints trim the batches that still have the data of an erased unit.
+    erased_page = results.get_result(_ERASURE_QUERY)
+    if log_pages.get_first_page(checkpoint) <= erased_page < position.page - 2:
+        limit = limit // _ERASURE_SPEEDUP if limit > _MINIMUM_ENTRY_COUNT else 0
+    return entry_count >= limit
 
 
 async def write_checkpoint(context: CoordinatorContext) -> TableCheckpoint:

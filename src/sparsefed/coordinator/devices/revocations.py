@@ -1,19 +1,23 @@
 """The revoked devices and secrets, which outlive the metadata in the configuration directories.
 
 It consists of immutable pages that are named by their hash, so copies merge without conflicts.
-It can only deny: no page makes a credential valid.
+It can only deny: no page makes a credential valid. Once a page has the pseudonym of an erased
+device, every holder replaces each page that names the device with the same redacted one.
 """
 
+import asyncio
 from collections.abc import Collection, Iterable, Mapping
 from typing import Literal, Self
 
 import msgspec
 import xxhash
+from msgspec.structs import replace
 
+from sparsefed.coordinator.devices.erasure import PSEUDONYM_PREFIX, compute_pseudonym, is_pseudonym
 from sparsefed.coordinator.devices.records import DeviceRecord
 from sparsefed.coordinator.state.transactions import RecordQuery
 from sparsefed.protocol.credentials import generate_enrollment_id
-from sparsefed.storage.metadata import MetadataStore, get_prefix_end, scan_pages
+from sparsefed.storage.metadata import MetadataStore, get_key_range, get_prefix_end, scan_pages
 
 REVOCATIONS_PATH = "/v1/credentials/revocations"
 LAST_PAGE_KEY = "cluster/last-revocation"
@@ -67,6 +71,12 @@ class Revocation(msgspec.Struct, frozen=True, omit_defaults=True):
         """The first release had no enrollment IDs, so the number and the ID are part of it."""
         return self.device_number, self.device_id, self.enrollment_id
 
+    def redact(self, pseudonyms: Collection[str]) -> Self:
+        """Return it without its device ID, if that has one of `pseudonyms`."""
+        if pseudonyms and (pseudonym := compute_pseudonym(self.device_id)) in pseudonyms:
+            return replace(self, device_id=pseudonym)
+        return self
+
 
 class RevocationIndex:
     """The device IDs and the factory keys of some revocations."""
@@ -78,6 +88,18 @@ class RevocationIndex:
         self.unknown_key_ids = frozenset(
             item.device_id for item in revocations if item.has_unknown_key
         )
+        self._erased: dict[str, list[Revocation]] = {}
+        for item in revocations:
+            if is_pseudonym(item.device_id):
+                self._erased.setdefault(item.device_id, []).append(item)
+
+    def find_erased(self, device_ids: Iterable[str]) -> list[Revocation]:
+        """Return the revocations that have the pseudonym of one of `device_ids`, with that ID."""
+        return [
+            replace(item, device_id=device_id)
+            for device_id in (device_ids if self._erased else ())
+            for item in self._erased.get(compute_pseudonym(device_id), ())
+        ]
 
 
 class ContestedExchange(msgspec.Struct, frozen=True):
@@ -117,6 +139,22 @@ def decode_pages(pages: Iterable[bytes]) -> set[Revocation]:
     return {item for page in pages for item in msgspec.json.decode(page, type=_Page).devices}
 
 
+def list_pseudonyms(revocations: Iterable[Revocation]) -> set[str]:
+    return {item.device_id for item in revocations if is_pseudonym(item.device_id)}
+
+
+def redact_pages(pages: Collection[bytes]) -> dict[bytes, bytes]:
+    """Return each page's replacement without the IDs that `pages` have erased. Most are equal."""
+    marker = PSEUDONYM_PREFIX.encode()
+    pseudonyms = list_pseudonyms(decode_pages(page for page in pages if marker in page))
+    replacements = {page: page for page in pages}
+    for page in pages if pseudonyms else ():
+        content = msgspec.json.decode(page, type=_Page)
+        if (devices := [item.redact(pseudonyms) for item in content.devices]) != content.devices:
+            replacements[page] = msgspec.json.encode(replace(content, devices=devices))
+    return replacements
+
+
 def decode_exchanges(pages: Iterable[bytes]) -> dict[int, list[ContestedExchange]]:
     """Return them by device number."""
     exchanges: dict[int, list[ContestedExchange]] = {}
@@ -149,6 +187,20 @@ def create_revocation_puts(
 def create_list_puts(revocations: list[Revocation]) -> dict[str, bytes]:
     pages = encode_pages(revocations)
     return {key: value for page in pages for key, value in create_page_puts(page).items()}
+
+
+async def read_redacted_pages(metadata: MetadataStore) -> list[bytes]:
+    """Like `read_pages`, but also correct while an erasure has not replaced all of its pages."""
+    replacements = await asyncio.to_thread(redact_pages, await read_pages(metadata))
+    return list(dict.fromkeys(replacements.values()))
+
+
+async def replace_redacted_pages(metadata: MetadataStore) -> None:
+    replacements = await asyncio.to_thread(redact_pages, await read_pages(metadata))
+    for page, replacement in replacements.items():
+        if replacement != page:
+            key_range = get_key_range(PAGE_PREFIX + compute_page_name(page))
+            await metadata.transact({}, create_page_puts(replacement), [key_range])
 
 
 async def read_pages(metadata: MetadataStore) -> list[bytes]:

@@ -119,8 +119,12 @@ class DeviceStore:
 
     async def find_id_holders(self, device_id: str) -> list[StoredDevice]:
         """Return every device that has had `device_id`, ordered by number."""
-        devices = await self._read_candidates(lambda table: table.find_by_ids([device_id]))
-        return [device for device in devices if device.record.enrollment.device_id == device_id]
+        return await self.find_all_id_holders([device_id])
+
+    async def find_all_id_holders(self, device_ids: Collection[str]) -> list[StoredDevice]:
+        expected_ids = set(device_ids)
+        devices = await self._read_candidates(lambda table: table.find_by_ids(expected_ids))
+        return [device for device in devices if device.record.enrollment.device_id in expected_ids]
 
     async def write_records(
         self, devices: Iterable[StoredDevice], transaction: Transaction | None = None

@@ -35,6 +35,7 @@ from sparsefed.coordinator.gateway.contested_exchanges import ContestedExchangeR
 from sparsefed.coordinator.gateway.decision import Decision, RequestContext
 from sparsefed.coordinator.gateway.epoch_cache import EpochCache, VersionEntry
 from sparsefed.coordinator.gateway.pacing import Pacer
+from sparsefed.coordinator.gateway.privacy import keep_erased
 from sparsefed.coordinator.gateway.publication_wait import PublicationWait
 from sparsefed.coordinator.gateway.quarantine import log_transition
 from sparsefed.coordinator.gateway.shares import drop_removed_models
@@ -289,7 +290,7 @@ class Admission:
             decision = decide_upload(context, record, message, payload, read.cache.screen)
         if isinstance(message, CheckIn):
             decision = register_renewal_key(
-                decision, record, message.renewal_key_digest, context.time
+                keep_erased(decision), record, message.renewal_key_digest, context.time
             )
             if read.has_new_secret:
                 decision = await self._record_contested_secret(request.sender, read, decision)

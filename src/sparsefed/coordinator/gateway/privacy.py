@@ -8,8 +8,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from sparsefed.aggregation.validation import decode_prefix
+from sparsefed.coordinator.devices.erasure import erase_record, is_erased
 from sparsefed.coordinator.devices.records import DeviceRecord, PrivacyState
-from sparsefed.coordinator.gateway.decision import RequestContext
+from sparsefed.coordinator.gateway.decision import Decision, RequestContext
 from sparsefed.protocol.messages import CheckIn, Reason
 from sparsefed.protocol.privacy import (
     YEAR_DAY_COUNT,
@@ -82,6 +83,13 @@ def is_sample(context: RequestContext, payload: bytes) -> bool:
 def count_update(context: RequestContext, record: DeviceRecord) -> DeviceRecord:
     """Return `record` after an acknowledged randomized update."""
     return replace(record, privacy=PrivacyState(is_spent=True, update_day=context.view.clock.day))
+
+
+def keep_erased(decision: Decision) -> Decision:
+    """An erased unit may still check in, and must leave no contact and no report."""
+    if decision.record and is_erased(decision.record):
+        return decision._replace(record=erase_record(decision.record))
+    return decision
 
 
 def _is_unshared(context: RequestContext, record: DeviceRecord) -> bool:

@@ -48,8 +48,13 @@ class MasterModel:
 
     def apply_version(self, merge: Merge, plan: Plan) -> list[bytes]:
         """Become the next version by applying `merge`. Return the moves of each shell."""
-        self._apply_merge(merge, merge.count_shell_updates(), plan.recipe)
+        self._apply_merge(merge, counts := merge.count_shell_updates(), plan.recipe)
         moves = select_moves(self._state, self._manifest, plan, self.version - self._model_version)
+        # Only the master weights get the step of too few updates. A later version mixes it.
+        moves = [
+            payload if count >= plan.minimum_update_count else b""
+            for payload, count in zip(moves, counts, strict=True)
+        ]
         self._apply_moves(moves)
         return moves
 

@@ -124,16 +124,18 @@ class Publisher:
             retention.write_snapshot(context, model),
             asyncio.to_thread(model.compute_checksums),
         )
+        update_counts = merge.count_shell_updates()
         record = VersionRecord(
             version=version,
             time=view.time,
-            update_counts=merge.count_shell_updates(),
+            update_counts=update_counts,
             sum_digests=sum_digests,
             checksums=checksums,
             moves=stored_moves,
             recipe=view.control.plan.recipe,
             quorum=0 if view.head.rollback else view.head.sealed_quorum,
             rollback_target=rollback_target,
+            is_withheld=0 < update_counts[0] < view.control.plan.minimum_update_count,
         )
         oldest_version = await retention.find_oldest_version(context.model, view.head)
         head, transaction = _create_next_head(view.head, record, oldest_version), Transaction()
@@ -190,7 +192,7 @@ async def _commit_version(
     context: CoordinatorContext, view: ClusterView, transaction: Transaction, update_count: int
 ) -> bool:
     """Commit under the recipe of `view`. Another change of the settings must not cost a replay."""
-    recipe = view.control.settings.recipe
+    recipe, minimum_count = view.control.settings.recipe, view.control.plan.minimum_update_count
     while True:
         transaction.compare_revision(context.fleet.settings, view.revisions.settings)
         if view.head.rollback:  # Otherwise the seal has checked the quorum.
@@ -202,6 +204,7 @@ async def _commit_version(
             view.revisions.head != old.head
             or (view.revisions.settings, view.revisions.plan) == (old.settings, old.plan)
             or view.control.settings.recipe != recipe
+            or view.control.plan.minimum_update_count != minimum_count
             or _lacks_quorum(view.head, update_count, view.control)
         ):
             return False

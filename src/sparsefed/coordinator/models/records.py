@@ -165,6 +165,8 @@ class VersionRecord(Record, frozen=True):
     quorum: int
     """The quorum in force; 0 for a rollback and for a commit that an operator allowed below it."""
     rollback_target: int | None = None
+    is_withheld: bool = False
+    """It has fewer updates than the minimum, so its published weights are its predecessor's."""
 
 
 class VersionArchive(Record, frozen=True):

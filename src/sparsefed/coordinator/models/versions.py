@@ -5,6 +5,7 @@ from collections.abc import Container, Sequence
 
 from sparsefed.coordinator.models.records import Head, ShellPayloads
 from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.errors import InputError
 from sparsefed.storage.blobs import BlobStore
 
@@ -23,6 +24,19 @@ def check_version_is_retained(head: Head, version: int, saved: Container[int] = 
             f"version {version} is not available: the cluster has versions "
             f"{prefix}{head.oldest_version} to {head.version}"
         )
+
+
+async def check_version_is_readable(
+    context: CoordinatorContext, view: ClusterView, version: int
+) -> None:
+    """Raise InputError unless an operator may name `version`."""
+    check_version_is_retained(view.head, version, view.rollouts.saved)
+    for record in await context.model.read_versions(version, version):
+        if record.is_withheld:
+            raise InputError(
+                f"version {version} is not available: its update count {record.update_counts[0]} "
+                f"was below minimum_update_count, so it kept the weights of version {version - 1}"
+            )
 
 
 async def write_payloads(

@@ -8,7 +8,7 @@ from collections.abc import Callable, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from sparsefed.coordinator.models.versions import check_version_is_retained
+from sparsefed.coordinator.models.versions import check_version_is_readable
 from sparsefed.coordinator.rollouts import decision, transitions
 from sparsefed.coordinator.rollouts.leader import log_transition
 from sparsefed.coordinator.rollouts.records import FinishedRollout, Gate, Outcome, Rollouts
@@ -148,7 +148,7 @@ async def _change_rollouts(
             await asyncio.sleep(_POLL_SECONDS)
         saved = view.rollouts.saved
         if version is not None:
-            check_version_is_retained(view.head, version, saved)
+            await check_version_is_readable(context, view, version)
             if is_served and await is_version_undone(context, view, version):
                 raise InputError(f"a rollback has undone version {version}; no device may use it")
         if (record := change(view)) == view.rollouts:

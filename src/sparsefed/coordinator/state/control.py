@@ -15,7 +15,7 @@ from sparsefed.budget.settings import Settings
 from sparsefed.coordinator.fleet.records import Clock, Window
 from sparsefed.coordinator.models.head_transitions import request_rollback
 from sparsefed.coordinator.models.records import Head, Rollback
-from sparsefed.coordinator.models.versions import check_version_is_retained
+from sparsefed.coordinator.models.versions import check_version_is_readable
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control_parts import split_control
 from sparsefed.coordinator.state.model_shares import check_model_settings, check_other_models
@@ -130,11 +130,13 @@ def apply_settings(manifest: Manifest, view: ClusterView, settings: Settings) ->
         check_upload_budget(control.plan)
     # These settings must change even while the fleet is too small for its cohort.
     previous = view.control.settings
-    exempt_names = ("paused", "quorum", "device_addresses", "widening")
+    exempt_names = ("paused", "quorum", "minimum_update_count", "device_addresses", "widening")
     exempt = {name: getattr(previous, name) for name in exempt_names}
     if replace(settings, **exempt) != previous:
         check_cohort_size(control.plan, settings)
-    if replace(settings, **exempt) != previous or settings.quorum != previous.quorum:
+    if replace(settings, **exempt) != previous or any(
+        getattr(settings, name) != exempt[name] for name in ("quorum", "minimum_update_count")
+    ):
         check_sites_after_change(view.sites, manifest, view.control, control)
     return control
 
@@ -221,7 +223,7 @@ async def roll_back(
                 f"{view.control.plan.quorum}. They must be committed before a rollback: wait for "
                 "the next version, or pass --allow-below-quorum"
             )
-        check_version_is_retained(head, target_version, view.rollouts.saved)
+        await check_version_is_readable(context, view, target_version)
         rollback = Rollback(target_version, allow_below_quorum)
         is_requested = await write_head(context, view, request_rollback(head, rollback))
 

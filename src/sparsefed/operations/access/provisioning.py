@@ -34,6 +34,8 @@ class ProvisioningResult(NamedTuple):
     reused_key_ids: list[str]
     """The devices that got the factory key of a revoked one."""
     moved_ids: list[str]
+    erased_ids: list[str]
+    """The skipped rows that have no record."""
 
 
 def provision_devices(
@@ -70,16 +72,17 @@ def provision_devices(
     # The repeat of a request whose response is lost finds the keys valid, and reports no reuse.
     checks = [replace(item, is_dry_run=True) for item in requests if item.revoked_key_digests]
     expected_ids = {name for item in checks for name in client.send_enrollment(item).reused_key_ids}
-    skipped_ids, reused_key_ids, moved_ids = list[str](), [], []
+    skipped_ids, reused_key_ids, moved_ids, erased_ids = list[str](), [], [], []
     # The transactions of several nodes would conflict, but one node parses a request meanwhile.
     responses = send_in_parallel(client, OperatorClient.send_enrollment, requests, (0, 0))
     for request, response in zip(requests, responses, strict=True):
         skipped_ids += request.factory_key_digests.keys() - response.secrets.keys()
         moved_ids += response.moved_ids
+        erased_ids += response.erased_ids
         reused_key_ids += sorted(
             (expected_ids & response.secrets.keys()).union(response.reused_key_ids)
         )
-    return ProvisioningResult(sorted(skipped_ids), reused_key_ids, moved_ids)
+    return ProvisioningResult(sorted(skipped_ids), reused_key_ids, moved_ids, erased_ids)
 
 
 def write_image_directory(

@@ -11,7 +11,8 @@ from collections.abc import Collection, Iterable, Iterator, Mapping
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.coordinator.devices.names import hash_device_id, hash_key_selector
+from sparsefed.coordinator.devices.erasure import erase_record, get_original_hash
+from sparsefed.coordinator.devices.names import hash_key_selector
 from sparsefed.coordinator.devices.records import (
     DeviceRecord,
     Receipt,
@@ -19,7 +20,7 @@ from sparsefed.coordinator.devices.records import (
     encode_record,
     select_model,
 )
-from sparsefed.coordinator.devices.revocations import ContestedExchange, Revocation
+from sparsefed.coordinator.devices.revocations import ContestedExchange
 from sparsefed.coordinator.devices.summary_row import REVOKED, SUMMARY_BYTES, SUMMARY_DTYPE
 from sparsefed.operations.backup.messages import RECORD_PAGE_SIZE, RecordBatch
 from sparsefed.operations.backup.revocation_history import RevocationHistory
@@ -64,7 +65,7 @@ class RecordEditor:
         id_hashes.sort()
         names = [*revoked_ids, *(item.device_id for item in history.revocations)]
         self._id_hashes = {*id_hashes[1:][id_hashes[1:] == id_hashes[:-1]].tolist()}
-        self._id_hashes.update(map(hash_device_id, names))
+        self._id_hashes.update(map(get_original_hash, names))
         digests = filter(None, (item.factory_key_digest for item in history.revocations))
         self._key_hashes = {hash_key_selector(compute_key_selector(item)) for item in digests}
 
@@ -85,12 +86,15 @@ class RecordEditor:
                 if receipt := receipts.get(number):
                     record = _add_receipt(record, model_id, receipt)
             is_replaced = number != self.device_numbers.get(device_id, number)
+            device = self._history.identify_device(number, record)
             if self._history.decide_revocation(
-                Revocation.from_record(number, record),
+                device,
                 was_revoked=record.enrollment.revoked or is_replaced,
                 is_named=device_id in self._revoked_ids,
             ):
                 record = record.replace_enrollment(revoked=True)
+                if device.device_id != device_id:  # It was erased after the backup.
+                    record = erase_record(record)
             for exchange in exchanges.get(number, ()):
                 record = exchange.apply_to_record(record)
             values[number - batch.first_number] = encode_record(record)

@@ -5,7 +5,7 @@ only the key and the device ID identify a unit in every backup. The operator can
 revocation, so they count only for the revocations that the backup's cluster did not have.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from functools import cached_property
 
 from sparsefed.coordinator.devices.records import DeviceRecord
@@ -41,10 +41,13 @@ class _Units:
 class RevocationHistory:
     """Add all pages and records of the backup before the first call of `decide_revocation`."""
 
-    def __init__(self, recorded: Iterable[Revocation], epoch_id: int) -> None:
-        """`epoch_id` is the backup's."""
+    def __init__(
+        self, recorded: Iterable[Revocation], epoch_id: int, pseudonyms: Collection[str] = ()
+    ) -> None:
+        """`epoch_id` is the backup's. An erased ID is compared as its one of `pseudonyms`."""
         self._epoch_id = epoch_id
-        self.revocations = set(recorded)
+        self._pseudonyms = pseudonyms
+        self.revocations = {item.redact(pseudonyms) for item in recorded}
         """`recorded`, those of the backup, and those that `decide_revocation` has added."""
         self.later_revoked_ids: list[str] = []
         """The devices that only a recorded revocation has revoked."""
@@ -59,16 +62,18 @@ class RevocationHistory:
 
     def add_page(self, page: bytes) -> None:
         """Take a page that the cluster had before the backup read its device records."""
-        items = decode_pages([page])
+        items = {item.redact(self._pseudonyms) for item in decode_pages([page])}
         self.revocations |= items
         self._later -= items
 
     def add_record(self, number: int, record: DeviceRecord) -> None:
-        enrollment = record.enrollment
-        self._unknown_successors -= {(enrollment.device_id, enrollment.factory_key_digest)}
+        device = self.identify_device(number, record)
+        self._unknown_successors -= {(device.device_id, device.factory_key_digest)}
         if number in self._numbers:
-            device = Revocation.from_record(number, record)
             self._devices[device.enrollment] = device
+
+    def identify_device(self, number: int, record: DeviceRecord) -> Revocation:
+        return Revocation.from_record(number, record).redact(self._pseudonyms)
 
     def decide_revocation(self, device: Revocation, was_revoked: bool, is_named: bool) -> bool:
         """Return whether `device` is restored as revoked. `is_named` means by the operator."""

@@ -8,7 +8,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from sparsefed.coordinator.devices.records import Receipt
-from sparsefed.coordinator.devices.revocations import PAGE_PREFIX, Revocation
+from sparsefed.coordinator.devices.revocations import (
+    PAGE_PREFIX,
+    Revocation,
+    decode_pages,
+    list_pseudonyms,
+)
 from sparsefed.coordinator.fleet.keys import SITES_KEY
 from sparsefed.coordinator.models.head_transitions import cancel_rollback
 from sparsefed.coordinator.models.keys import (
@@ -99,7 +104,9 @@ class BackupIndex:
     def create_history(self, revocations: Iterable[Revocation]) -> RevocationHistory:
         """Return the backup's revocations together with the recorded `revocations`."""
         epoch = decode_value(Epoch, self.values[EPOCH_KEY])
-        history = RevocationHistory(revocations, epoch.epoch_id)
+        revocations = list(revocations)
+        pseudonyms = list_pseudonyms([*revocations, *decode_pages(self._revocation_pages)])
+        history = RevocationHistory(revocations, epoch.epoch_id, pseudonyms)
         for page in self._revocation_pages:
             history.add_page(page)
         return history

@@ -117,7 +117,13 @@ class Facts:
 
     @property
     def is_quorum_too_large(self) -> bool:
-        return self.is_collecting and self.status.plan.quorum > self.device_count
+        is_too_large = self.status.plan.quorum > self.device_count
+        return self.is_collecting and is_too_large and not self.is_minimum_too_large
+
+    @property
+    def is_minimum_too_large(self) -> bool:
+        sharing_count = self.device_count - (self.fleet.unshared_count if self.fleet else 0)
+        return self.is_collecting and self.status.plan.minimum_update_count > sharing_count > 0
 
     def count_devices(self, activity: Activity) -> int:
         """Return the count of the dashboard's condition with the name of `activity`."""
@@ -164,7 +170,7 @@ class Facts:
         age_seconds = status.time - (status.version_time or 0)
         return (
             self.is_collecting
-            and not self.is_quorum_too_large
+            and not (self.is_quorum_too_large or self.is_minimum_too_large)
             and status.aborted_count > 0
             and status.staged_update_count < plan.quorum
             and age_seconds >= _VERSION_ROUND_COUNT * plan.round_seconds

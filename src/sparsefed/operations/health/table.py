@@ -112,6 +112,14 @@ CONDITIONS = (
         alert="",
     ),
     Condition(
+        "minimum_too_large",
+        CRITICAL,
+        lambda facts: facts.is_minimum_too_large,
+        "A version needs {status.plan.minimum_update_count:update}, but fewer devices send any.",
+        "Lower 'sparsefed configure --minimum-update-count', or enroll more devices.",
+        "SparsefedNoNewVersion",
+    ),
+    Condition(
         "quorum_too_large",
         CRITICAL,
         lambda facts: facts.is_quorum_too_large and facts.status.settings.quorum,

@@ -23,6 +23,7 @@ from sparsefed.coordinator.devices.table.slots import (
     SLOT_BYTES,
     StoredRecord,
     compute_row_checksums,
+    get_overflow_capacity,
     get_overflow_extent,
     get_value_checksums,
 )
@@ -210,6 +211,10 @@ class TableFiles:
             raise TableDamagedError("the slots of the device table are damaged")
         overflows = [self._overflow.read(*extent) if extent[1] > 0 else b"" for extent in extents]
         return list(zip(rows, slots, overflows, strict=True))
+
+    def clear_overflow(self, slot: bytes) -> None:
+        if size := get_overflow_capacity(slot):
+            self._overflow.write(get_overflow_extent(slot)[0], bytes(size))
 
     def write_records(self, records: Mapping[int, StoredRecord]) -> None:
         for _, slot, overflow in records.values():

@@ -48,6 +48,7 @@ from sparsefed.coordinator.devices.table.slots import (
     ROW_DTYPE,
     StoredRecord,
     get_inline_values,
+    get_overflow_extent,
     join_rows,
     pack_records,
     sum_checksums,
@@ -231,6 +232,16 @@ class RecordTable:
             for (number, _, value, _), names in zip(writes, earlier_names, strict=True)
             if value[NAME_HASHES] != names
         }
+        # An erasure changes a record's names. It must leave no earlier value in unused bytes.
+        cleared_numbers = renamed_numbers = named.keys() & replaced.keys()
+        if overflow_bytes != header.overflow_bytes:
+            cleared_numbers = renamed_numbers | {
+                number
+                for number, (_, slot, _) in replaced.items()
+                if get_overflow_extent(slot)[0] != get_overflow_extent(records[number][1])[0]
+            }
+        if renamed_numbers:
+            files.journal.clear()
         outcome = encode_outcomes({position.batch_id: Outcome(position.revision, lost_numbers)})
         header = replace(
             header,
@@ -243,7 +254,7 @@ class RecordTable:
             journal=files.journal.append(Contents(), msgspec.msgpack.encode(records)),
         )
         files.write_header(header)
-        _copy_journal(files, header, records, replaced)
+        _copy_journal(files, header, records, replaced, [replaced[n][1] for n in cleared_numbers])
 
     def prune_outcomes(self, end_revision: int, kept_ids: Collection[int]) -> None:
         """Delete the outcomes of the batches before `end_revision`, except those of `kept_ids`."""
@@ -363,8 +374,11 @@ def _copy_journal(
     header: Header,
     records: Mapping[int, StoredRecord],
     replaced: Mapping[int, StoredRecord],
+    cleared_slots: Iterable[bytes] = (),
 ) -> Header:
     save_for_snapshots(files, replaced)
+    for slot in cleared_slots:
+        files.clear_overflow(slot)
     files.write_records(records)
     files.write_header(header := replace(header, journal=None))
     return header

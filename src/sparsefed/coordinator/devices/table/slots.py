@@ -49,6 +49,11 @@ def get_overflow_extent(slot: bytes) -> tuple[int, int]:
     return (head >> 32) * _UNIT_BYTES, (head & _SIZE_MASK) - _INLINE_BYTES
 
 
+def get_overflow_capacity(slot: bytes) -> int:
+    size_class: int = _HEAD.unpack_from(slot)[0] >> 24 & 0xFF
+    return _UNIT_BYTES << size_class - 1 if size_class else 0
+
+
 def unpack_record(number: int, record: StoredRecord) -> tuple[int, bytes]:
     """Return the revision and the value, or raise TableDamagedError."""
     row, slot, overflow = record

@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from sparsefed.coordinator.devices.erasure import ERASED_SITE
 from sparsefed.coordinator.devices.records import Enrollment, decode_enrollment
 from sparsefed.coordinator.devices.summary_row import REVOKED, hash_site
 from sparsefed.coordinator.devices.table import RecordTable
@@ -47,6 +48,8 @@ class DeviceDirectory:
             sites[changed] = self._resolve_sites(table, start + changed, hashes[changed])
         is_replaced = self._is_replaced[start : start + len(rows)]
         if len(revoked := np.flatnonzero(rows["flags"] & REVOKED)):
+            # An erased device is left out like a replaced one.
+            is_replaced[revoked] |= hashes[revoked] == np.uint64(hash_site(ERASED_SITE))
             revoked = revoked[~is_replaced[revoked]]
             self._find_replacements(table, start + revoked, rows["id_hash"][revoked])
         return np.where(is_replaced, np.uint32(REPLACED_SITE), sites)

@@ -1,0 +1,60 @@
+"""`sparsefed device` with privacy settings, on a real cluster and the real clock."""
+
+import shutil
+from contextlib import ExitStack
+
+import pytest
+from msgspec.structs import replace
+
+from sparsefed.device.privacy.allowance import ALLOWANCE_FILE_NAME
+from sparsefed.device.service import open_agent
+from sparsefed.device.state.origin import discard_copied_meter
+from sparsefed.errors import InputError
+from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.local_cluster.launcher import LocalCluster
+from tests.support.devices.device_doubles import MassObserver
+from tests.support.devices.device_processes import (
+    EVERY_SECOND,
+    enroll_device,
+    start_agent,
+)
+from tests.support.operated_cluster import OperatedCluster
+from tests.support.polling import wait_until
+
+pytestmark = pytest.mark.integration
+
+MANIFEST = create_manifest(ForecasterConfig(30_000))
+
+
+def test_real_agents_spend_one_sample_and_no_copy_or_command_renews_it(tmp_path):
+    settings = replace(EVERY_SECOND, privacy_epsilon=8.0, round_seconds=4)
+    with ExitStack() as stack:
+        local = stack.enter_context(LocalCluster.create(tmp_path / "c", 1, MANIFEST, settings))
+        cluster = OperatedCluster(local, stack.enter_context(local.create_operator_client()))
+        used, copied = (enroll_device(cluster, tmp_path / name, 128) for name in ("used", "copied"))
+
+        def get_reason(name):
+            return cluster.client.get_device(name).last_reason
+
+        cluster.read_output("pause")
+        shutil.copytree(copied, tmp_path / "first-files")
+        with start_agent(copied):
+            wait_until(lambda: get_reason("copied"))
+        shutil.copytree(tmp_path / "first-files", copied, dirs_exist_ok=True)
+        cluster.read_output("resume")
+        with start_agent(used):
+            wait_until(lambda: get_reason("used") == "allowance_spent")
+        with open_agent(copied, observer := MassObserver(0)) as agent:
+            discard_copied_meter(agent.storage, observer)
+        assert ALLOWANCE_FILE_NAME in observer.lost_names
+        wait_until(lambda: cluster.client.get_status().version == 1)
+
+        again = enroll_device(cluster, tmp_path / "again" / "used", 128)
+        assert not (again / "state" / ALLOWANCE_FILE_NAME).exists()
+        assert cluster.client.list_versions()[0].update_counts == [1, 0, 0]
+        wait_until(lambda: "1 of 2" in cluster.read_output("status"))
+        assert "local, epsilon 8; a device has one update in its life" in cluster.read_output(
+            "status"
+        )
+        with pytest.raises(InputError, match="only a new cluster"):
+            cluster.client.update_settings(privacy_epsilon=None)
