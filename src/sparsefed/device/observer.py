@@ -38,7 +38,7 @@ class Observer:
         """`change` becomes produced mass if the update `sequence` is saved, which happens next."""
 
     def record_sample(self, epsilon: float) -> None:
-        """The device has counted a randomized sample, and draws it next."""
+        """The device has counted a randomized sample. It trains and draws it next."""
 
     def record_dropped_change(self, cause: str) -> None:
         """A local change was dropped before it became produced mass."""
@@ -127,7 +127,7 @@ class LoggingObserver(Observer):
         )
 
     def record_sample(self, epsilon: float) -> None:
-        _logger.info("randomized a change with epsilon %g; the allowance is spent", epsilon)
+        _logger.info("spent the privacy allowance on an update with epsilon %g", epsilon)
 
     def record_dropped_change(self, cause: str) -> None:
         self._logger.warning("dropped a local change: %s", cause)

@@ -234,6 +234,8 @@ class Runner:
             seconds = min((self._deadline - now) / 2, _MAXIMUM_PRIVATE_TRAINING_SECONDS)
             timer = TrainingTimer(self._host, now + seconds, seconds / 4)
             self._privacy.create_update(self._agent, self._trainer, reply, timer.should_continue)
+            while now + seconds < self._host.get_uptime():  # An overrun shows only its magnitude.
+                seconds = 2 * max(seconds, 1.0)
             yield now + seconds
             return True
         reply = dataclasses.replace(reply, assignment=assignment)

@@ -132,9 +132,10 @@ class PrivacyGuard:
         elif allowance.is_available and allowance.record.is_ready:
             if not self._holds_sample(reply.model_id, updates.sequence):
                 updates.discard_residual("it may hold a change that was not randomized")
-            workspace = self._compute_change(agent, trainer, assignment, should_continue)
+            # Before training, or chosen weights could test again and again whether it crashes.
             allowance.count_sample(reply.model_id, updates.sequence + 1)
             self._observer.record_sample(epsilon)
+            workspace = self._compute_change(agent, trainer, assignment, should_continue)
             magnitude = compute_sample_magnitude(assignment.norm_bound, count) / SCALE
             randomize_change(workspace[:size], epsilon, count, magnitude, self._random_source)
         else:
