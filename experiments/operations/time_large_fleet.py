@@ -94,11 +94,11 @@ def enlarge_fleet(path: Path, device_count: int) -> Iterator[BackupPart]:
             yield part
 
 
-def time_restarts(cluster: LocalCluster) -> None:
-    for names in (["node0"], ["node1"], ["node2"], ["node0", "node1"], ["node1", "node2"]):
-        time_restart(cluster, names)
-        time.sleep(5)
-    time_restart(cluster, ["node1"], wipes_disk=True)
+def time_restarts(cluster: LocalCluster, faults: list[str], pause_seconds: float) -> None:
+    for fault in faults:
+        kind, indices = fault.split(":")
+        time_restart(cluster, [f"node{index}" for index in indices], wipes_disk=kind == "wipe")
+        time.sleep(pause_seconds)
 
 
 def main() -> None:
@@ -109,11 +109,17 @@ def main() -> None:
     parser.add_argument(
         "--restored-device-count", type=int, help="time a restore of so many active devices instead"
     )
+    parser.add_argument("--gateway-count", type=int, default=2)
+    parser.add_argument("--process-count", type=int, default=12, help="of the load generator")
+    faults = ["kill:0", "kill:1", "kill:2", "kill:01", "kill:12", "wipe:1"]
+    parser.add_argument("--faults", nargs="+", default=faults, help="each names its nodes' indices")
+    parser.add_argument("--pause-seconds", type=float, default=5, help="after each fault")
     arguments = parser.parse_args()
-    with start_cluster(3, 1_625_000, 2, is_simulated=False) as cluster:
+    with start_cluster(3, 1_625_000, arguments.gateway_count, is_simulated=False) as cluster:
         directory, client = cluster.config.directory, cluster.create_operator_client()
         options = [f"--attach={directory}", "--duration-seconds=3600", "--training-share=0.1"]
         options += [f"--device-count={arguments.device_count}"]
+        options += [f"--process-count={arguments.process_count}"]
         options += [f"--contacts-per-second={arguments.contacts_per_second}"]
         with subprocess.Popen([*SPARSEFED, "bench", "fleet", *options]) as load:
             try:
@@ -125,7 +131,7 @@ def main() -> None:
                 time.sleep(arguments.warm_up_seconds)
                 time_command(cluster, "backup", "--output", directory / "backup")
                 if not arguments.restored_device_count:
-                    time_restarts(cluster)
+                    time_restarts(cluster, arguments.faults, arguments.pause_seconds)
                 assert load.poll() is None, "the load has ended"
             finally:
                 load.terminate()
@@ -145,7 +151,7 @@ def main() -> None:
             cluster.wait_until_ready(TIMEOUT_SECONDS)
         (directory / "backup").unlink()
         time_command(cluster, "backup", "--output", directory / "backup")
-        time_restarts(cluster)
+        time_restarts(cluster, arguments.faults, arguments.pause_seconds)
 
 
 if __name__ == "__main__":

@@ -339,6 +339,14 @@ def test_distant_node_gives_up_only_the_etcd_leadership_until_it_has_a_fault():
         assert find_anomaly([distant._replace(**fault)] * 8, FAST, FAST).affects_devices
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a distant node measures the same")
+def test_near_node_with_a_new_name_is_slow_during_a_delay(tmp_path):
+    """Neither its disk nor a voter has a round trip of its links from before the delay."""
+    stored_seconds = Baselines(tmp_path / "round-trips").get_seconds("new link")
+    sample = DELAYED._replace(baseline_seconds=min(stored_seconds, DELAYED.round_trip_seconds))
+    assert find_anomaly([sample] * 8, FAST, FAST)
+
+
 def list_isolations(tmp_path, monkeypatch, rates):
     """Return the decision after each sample of a probe that gets no answer."""
     node = Mock(data_directory=tmp_path, state=NodeState())

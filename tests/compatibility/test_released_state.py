@@ -125,6 +125,17 @@ def test_cluster_and_devices_open_whole_and_continue_training(tmp_path, name):
         check_training(tmp_path, client, expected)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="0.1.0 stored no digest")
+def test_edited_manifest_of_the_first_release_is_refused(tmp_path):
+    extract_fixture("0.1.0/one_node", tmp_path)
+    move_to_free_ports(tmp_path)
+    path = tmp_path / "cluster" / "manifest.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"seed": 1}))
+
+    with pytest.raises(ChildProcessError), LocalCluster(load_config(tmp_path / "cluster")):
+        pass
+
+
 def test_disks_that_are_lost_in_turn_during_the_migration_lose_nothing(tmp_path, monkeypatch):
     expected = extract_fixture("0.3.1/three_nodes", tmp_path)
     move_to_free_ports(tmp_path)

@@ -414,6 +414,20 @@ async def test_devices_that_their_meters_have_stopped_count_until_the_next_day(f
     assert (await fleet.run_rounds(running_count, 4))[1] == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed attempt reports nothing")
+async def test_devices_whose_failed_attempts_have_spent_their_budgets_still_count(tmp_path):
+    settings = replace(FIXED_PACE, daily_bytes=10**9, cohort_size=7, round_seconds=600)
+    harness = await CoordinatorHarness.create(tmp_path, (128,) * 7, settings)
+    fleet = ScheduledFleet(harness)
+    await fleet.run_rounds(7, 3)
+
+    await fleet.run_rounds(2, 20)  # No request of the other five arrives until the next day.
+    _, version_count = await fleet.run_rounds(2, 4)
+    await harness.context.metadata.close()
+
+    assert version_count > 0
+
+
 async def test_outage_does_not_resume_suspended_training(fleet, monkeypatch):
     await fleet.run_rounds(DEVICE_COUNT, 20)
     await fleet.run_rounds(DEVICE_COUNT // 3, 20)
