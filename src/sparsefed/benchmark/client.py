@@ -135,7 +135,9 @@ class ReplayContact:
         self._pending: UpdateHeader | None = None
         self._payload = b""
         self._start_time = self._reply_time = 0.0
-        self._address_index = random.randrange(len(endpoints.addresses))
+        # As with agents, a failed node's devices spread over all the others.
+        self._addresses = random.sample(endpoints.addresses, len(endpoints.addresses))
+        self._address_index = 0
         self._connections: list[Connection] = []
         """Of the current attempt. The last one is in use."""
         self._hedge_policy = HedgePolicy()
@@ -220,7 +222,7 @@ class ReplayContact:
         if endpoints.has_agent_options:
             seconds *= TIMEOUT_GROWTH_FACTOR ** min(max(failure_count - 1, 0), 3)
             seconds = min(seconds, _MAXIMUM_TIMEOUT_SECONDS)
-        address = endpoints.addresses[self._address_index % len(endpoints.addresses)]
+        address = self._addresses[self._address_index % len(self._addresses)]
         is_deferrable = self._arrival.is_deferrable and self._pending is None
         context = select_ssl_context(endpoints.tls_context, is_deferrable)
         connection = await open_connection(address, context, seconds, endpoints.has_agent_options)
