@@ -254,6 +254,12 @@ async def test_sample_and_steps_have_their_size_in_a_large_fleet(harness):
     assert 400 < sum(item.uses_candidate for item in assignments) < 600
 
 
+def test_only_a_device_that_scores_or_uses_an_earlier_candidate_downloads_it():
+    assert assignment.list_held_versions(ServingAssignment(7, 5), 4) == (7, 5)
+    assert assignment.list_held_versions(ServingAssignment(7, 5), 9) == (7,)
+    assert assignment.list_held_versions(ServingAssignment(7, 5, True), 9) == (7, 5)
+
+
 def test_transition_outside_the_table_is_refused():
     with pytest.raises(ValueError, match="RELEASE is invalid in the serving state FOLLOWING"):
         transitions.release_version(Rollouts(), 0.0)

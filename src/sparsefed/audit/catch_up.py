@@ -18,7 +18,7 @@ class ObservedShell(NamedTuple):
 
 def list_observed_shells(device_events: Iterable[events.DeviceEvent]) -> Iterator[ObservedShell]:
     for event in device_events:
-        if isinstance(event, events.VersionActivated):
+        if isinstance(event, events.VersionActivated | events.VersionServed):
             for shell, checksum in enumerate(event.checksums):
                 yield ObservedShell(event.version, shell, checksum)
         elif isinstance(event, events.ReplyReceived):

@@ -45,11 +45,12 @@ def collect_cluster_state(
         # The audit reports an acknowledged update without a readable payload as lost.
         updates = client.list_staged_updates(only_readable=True)
         staged = tuple((update.device_number, update.digest) for update in updates)
-        oldest_version = client.get_status().oldest_version
-        retained = [record.version for record in records if record.version >= oldest_version]
+        status = client.get_status()
+        retained = [record.version for record in records if record.version >= status.oldest_version]
+        named = {*status.rollouts.tags.values(), *status.rollouts.pins.values()} - {0}
         downloads = tuple(
             _download_version(client, version, writer.description.shell_bounds)
-            for version in _select_evenly(retained)
+            for version in sorted({*_select_evenly(retained), *named})
         )
         # A commit in the meantime moves the staged updates and the retention window.
         if not client.list_versions(head_version + 1):

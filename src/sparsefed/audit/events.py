@@ -71,6 +71,9 @@ class CheckInSent(DeviceEvent, tag=1):
     shares_nothing: bool = False
     optional_fields: tuple[str, ...] = ()
     """Under a privacy setting: the names of the fields that differ from their defaults."""
+    serving_version: int | None = None
+    copy_versions: tuple[int, ...] = ()
+    """Of shell 0."""
 
     def get_spent_bytes(self, ledger_day: int) -> float:
         """Return the wire bytes of `ledger_day` that the device's meter has used or reserved."""
@@ -95,6 +98,8 @@ class ReplyReceived(DeviceEvent, tag=3):
     parts: tuple[ReceivedPart, ...]
     assigned_shell_count: int
     assigned_upload_bytes: int
+    served_version: int | None = None
+    """The version that the device is told to forecast with. None: the head."""
 
 
 class VersionActivated(DeviceEvent, tag=4):

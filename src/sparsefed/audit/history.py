@@ -99,6 +99,8 @@ class HistoryWriter:
                 message.regression_percent,
                 message.shares_nothing,
                 _list_optional_fields(message) if is_restricted else (),
+                message.serving_version,
+                message.shells[0].copy_versions,
             )
         )
 
@@ -108,7 +110,10 @@ class HistoryWriter:
             self._produced.pop(device_number, None)
         elif reply.verdict is not None:
             self._unanswered.pop(device_number, None)
-        assignment = reply.assignment
+        assignment, serving = reply.assignment, reply.serving
+        served_version = None if serving is None else serving.version
+        if serving and serving.uses_candidate:
+            served_version = serving.candidate_version
         self._append(
             events.ReplyReceived(
                 device_number,
@@ -127,6 +132,7 @@ class HistoryWriter:
                 ),
                 assignment.shell_count if assignment else 0,
                 assignment.upload_bytes if assignment else 0,
+                served_version,
             )
         )
 

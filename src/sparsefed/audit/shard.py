@@ -18,6 +18,7 @@ from sparsefed.audit.epochs import check_epoch_order, split_epochs
 from sparsefed.audit.history import PAYLOADS_FILE_NAME, read_history
 from sparsefed.audit.privacy import check_privacy
 from sparsefed.audit.result import Violation
+from sparsefed.audit.serving import check_assignments, check_serving_order
 from sparsefed.audit.updates import Update, UpdateTracker
 from sparsefed.audit.wire_bytes import check_wire_bytes, sum_wire_bytes
 
@@ -111,6 +112,7 @@ def _audit_versions(
     summary: ShardSummary, device_number: int, device_events: Sequence[events.DeviceEvent]
 ) -> None:
     summary.violations += check_epoch_order(device_events)
+    summary.violations += check_serving_order(device_events)
     epoch = summary.epochs.setdefault(0, EpochSummary())
     for epoch_id, epoch_events in split_epochs(device_events):
         if epoch_id:
@@ -122,6 +124,7 @@ def _audit_versions(
             epoch_events = epoch_events[len(leading) - 1 :]
         epoch = summary.epochs.setdefault(epoch_id, EpochSummary())
         summary.violations += check_activation_order(epoch_events)
+        summary.violations += check_assignments(epoch_events)
         epoch.observed_shells |= dict.fromkeys(list_observed_shells(epoch_events), device_number)
         for request, reply in events.pair_exchanges(epoch_events):
             if reply:

@@ -75,7 +75,7 @@ async def decide_check_in(
         reply = _add_announcements(context, metered, check_in, reply, serving)
         contact = _create_contact(context, metered, check_in, reply)
         return Decision(reply, _record_contact(metered, check_in, contact))
-    held_versions = list_held_versions(serving)
+    held_versions = list_held_versions(serving, check_in.shells[0].version)
     decision = await _decide_reply(context, metered, check_in, held_versions, read_difference)
     reply = _add_announcements(context, metered, check_in, decision.reply, serving)
     decision = decision._replace(reply=reply)

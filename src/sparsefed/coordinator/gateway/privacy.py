@@ -38,9 +38,12 @@ def receive_check_in(
     if state != record.privacy:
         record = replace(record, privacy=state)
     progress = record.progress
-    if progress.error_report or progress.surge_report or progress.screening:
+    has_comparison = progress.serving_report and progress.serving_report.rollout_number
+    if progress.error_report or progress.surge_report or progress.screening or has_comparison:
         screening = progress.screening and replace(progress.screening, sketch=b"")
-        record = record.replace_progress(error_report=None, surge_report=None, screening=screening)
+        record = record.replace_progress(
+            error_report=None, surge_report=None, serving_report=None, screening=screening
+        )
     return record, restrict_check_in(check_in, check_in.can_train and not shares_nothing)
 
 

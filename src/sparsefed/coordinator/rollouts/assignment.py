@@ -48,12 +48,15 @@ def find_assignment(
     )
 
 
-def list_held_versions(assignment: ServingAssignment | None) -> tuple[int, ...]:
+def list_held_versions(assignment: ServingAssignment | None, shell_version: int) -> tuple[int, ...]:
     """Return the versions that the device needs beside the head, in the order of their urgency."""
     if assignment is None:
         return ()
-    versions = assignment.version, assignment.candidate_version
-    return tuple(dict.fromkeys(filter(None, versions)))
+    candidate_version = assignment.candidate_version or 0
+    is_needed = assignment.uses_candidate or assignment.scores_candidate
+    if candidate_version < shell_version and not is_needed:
+        candidate_version = 0  # It would cost a download, which an abort makes useless.
+    return tuple(dict.fromkeys(filter(None, (assignment.version, candidate_version))))
 
 
 def choose_sample_stride(device_count: int) -> int:

@@ -18,7 +18,7 @@ from sparsefed.coordinator.rollouts.evidence import (
 )
 from sparsefed.coordinator.rollouts.records import FinishedRollout, Outcome, Rollout, Rollouts
 from sparsefed.coordinator.state.view import ClusterView
-from sparsefed.protocol.serving import SERVING_VERSION_CODE
+from sparsefed.protocol.serving import MINIMUM_COMPARED_ROW_COUNT, SERVING_VERSION_CODE
 from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
 
 DEFAULT_STEP_SECONDS = 2.0 * SECONDS_PER_HOUR
@@ -46,7 +46,7 @@ class GateObstacle(StrEnum):
 
     SETTING = "the gate is off"
     FAST_PACE = "the model is new"
-    RARE_CONTACTS = "devices check in too rarely to judge a candidate"
+    RARE_REPORTS = "contacts or rows are too rare to judge a candidate"
     SMALL_FLEET = "too few devices can judge a candidate"
 
 
@@ -67,8 +67,10 @@ def find_obstacle(view: ClusterView, comparing_count: int | None = None) -> Gate
             return GateObstacle.FAST_PACE
     elif not is_on and view.head.model_age * control.plan.round_seconds < _INITIAL_SECONDS:
         return GateObstacle.FAST_PACE
-    is_rare = _get_period_seconds(view) > _MAXIMUM_PERIOD_SECONDS
-    return GateObstacle.RARE_CONTACTS if is_rare and control.plan.pace != Pace.SLOW else None
+    is_rare = _get_period_seconds(view) > _MAXIMUM_PERIOD_SECONDS and control.plan.pace != Pace.SLOW
+    return (
+        GateObstacle.RARE_REPORTS if is_rare or _get_row_seconds(view) > SECONDS_PER_DAY else None
+    )
 
 
 def is_decision_due(view: ClusterView) -> bool:
@@ -151,9 +153,8 @@ def _decide_step(view: ClusterView, rollout: Rollout, sample: Sequence[DeviceRec
 
     if cause := describe_harm(evidence):
         return finish(Outcome.ABORTED, cause)
-    timeout_seconds = max(
-        _TIMEOUT_STEPS * rollout.step_seconds, _TIMEOUT_PERIODS * _get_period_seconds(view)
-    )
+    report_seconds = _TIMEOUT_PERIODS * _get_period_seconds(view) + _get_row_seconds(view)
+    timeout_seconds = max(_TIMEOUT_STEPS * rollout.step_seconds, report_seconds)
     has_timed_out = rollout.elapsed_seconds >= timeout_seconds
     is_proven = evidence.is_representative and all(e.is_acceptable for e in evidence.estimates)
     has_passed = is_proven or (has_timed_out and bool(evidence.estimates))
@@ -226,6 +227,11 @@ def _get_period_seconds(view: ClusterView) -> float:
     plan, counts = view.control.plan, view.control.device_counts
     slots = (plan.get_contact_slots(tier) for tier in plan.tiers if counts.get(tier))
     return plan.round_seconds * max(slots, default=1)
+
+
+def _get_row_seconds(view: ClusterView) -> float:
+    """Return the time until a device has enough new rows, with their outcomes."""
+    return 2 * MINIMUM_COMPARED_ROW_COUNT * view.control.interval_seconds
 
 
 def _get_candidate_seconds(view: ClusterView) -> float:

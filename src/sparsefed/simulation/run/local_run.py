@@ -135,4 +135,8 @@ def _run_cluster(setup: RunSetup, options: RunOptions, shard_count: int) -> Iter
         for node in cluster.nodes.values():
             node.log_path = options.output_directory / "logs" / node.log_path.name
             node.log_path.unlink(missing_ok=True)
-        yield stack.enter_context(cluster)
+        stack.enter_context(cluster)
+        if (gate := setup.scenario.rollouts.gate) != "auto":
+            with cluster.create_operator_client() as client:
+                client.set_gate(gate)
+        yield cluster

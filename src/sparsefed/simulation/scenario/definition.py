@@ -12,6 +12,7 @@ from msgspec import Meta, field
 from msgspec.structs import replace
 
 from sparsefed.budget.recipe import PRESETS, Preset, Recipe, change_recipe
+from sparsefed.coordinator.rollouts.records import Gate
 from sparsefed.documents import parse_toml, read_text, read_toml
 from sparsefed.errors import InputError
 from sparsefed.forecasting.surge.flag import (
@@ -29,7 +30,7 @@ MAXIMUM_DEVICE_COUNT = 1_000_000
 MINIMUM_EVALUATED_DEVICE_COUNT = 256
 _MINIMUM_DAYS = 0.0001
 _MAXIMUM_DAYS = 400
-_ENUMERATED_KEYS = {"kind", "faulty_kind", "target", "phase", "preset", "date_order"}
+_ENUMERATED_KEYS = {"kind", "faulty_kind", "target", "phase", "preset", "date_order", "gate"}
 _PATH_KEYS = {"telemetry.directory", "model.manifest", "model.module_directory"}
 
 RoundPhase = Literal["collect", "merge", "publish"]
@@ -245,6 +246,10 @@ class PrivacySection(_Section, frozen=True):
         return device_index * math.sqrt(3) % 1 < self.unshared_share
 
 
+class RolloutsSection(_Section, frozen=True):
+    gate: Gate = "auto"
+
+
 class Scenario(_Section, frozen=True):
     """A simulation's input. Times are simulated and count from the run's start."""
 
@@ -258,6 +263,7 @@ class Scenario(_Section, frozen=True):
     evaluation: EvaluationSection = field(default_factory=EvaluationSection)
     cluster: ClusterSection = field(default_factory=ClusterSection)
     privacy: PrivacySection = field(default_factory=PrivacySection)
+    rollouts: RolloutsSection = field(default_factory=RolloutsSection)
 
 
 def load_scenario(path: Path | None, overrides: Sequence[str] = ()) -> Scenario:
