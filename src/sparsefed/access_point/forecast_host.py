@@ -13,6 +13,7 @@ from sparsefed.access_point.forecast_file import ForecastFile
 from sparsefed.access_point.forecast_stream import ForecastStream
 from sparsefed.access_point.guarded_predictor import create_history
 from sparsefed.access_point.heap import compute_row_limit, has_spare_memory
+from sparsefed.access_point.impact_counter import ImpactCounter
 from sparsefed.access_point.output import TextOutput
 from sparsefed.access_point.paired_scorer import PairedScorer
 from sparsefed.access_point.row_feed import RowFeed, open_row_source
@@ -28,6 +29,7 @@ from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.forecasting.surge.flag import DEFAULT_FALSE_ALARMS_PER_DAY
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.faults import DeviceFault
+from sparsefed.protocol.impact import ImpactCounts
 from sparsefed.protocol.models import DEFAULT_MODEL_NAME
 from sparsefed.protocol.surges import SurgeCounts
 from sparsefed.protocol.widening import Widening
@@ -84,6 +86,9 @@ class ForecastHost(Host):
         agent.head.keep_lattice_deflated()  # Takes 1.4 MB off the smallest tier's peak.
         self._surge_counter = SurgeCounter(
             config, false_alarms_per_day, agent.storage, agent.observer
+        )
+        self._impact_counter = ImpactCounter(
+            config, width_control.policy if width_control else None, agent.storage, agent.observer
         )
         self._surge_counts: SurgeCounts | None = None
         self._counted_state: tuple[int, bool] | None = None
@@ -146,6 +151,12 @@ class ForecastHost(Host):
             self._width_control.policy if self._width_control else None,
         )
 
+    def list_impact_counts(self) -> tuple[ImpactCounts, ...]:
+        return self._impact_counter.list_counts()
+
+    def record_impact_group(self, group: int, sent_counts: tuple[ImpactCounts, ...]) -> None:
+        self._impact_counter.receive_reply(group, sent_counts)
+
     def record_surge_threshold(self, threshold: float | None) -> None:
         self.stream.fleet_threshold = threshold
         self._threshold_expiry_uptime = self.get_uptime() + _FLEET_THRESHOLD_SECONDS
@@ -157,11 +168,13 @@ class ForecastHost(Host):
 
     def load_state(self) -> None:
         self._surge_counter.load_counts()
+        self._impact_counter.load_counts()
 
     def save_state(self) -> None:
         """Store what is not yet due for it, before a shutdown."""
         self.source.save_history()
         self._surge_counter.save_counts()
+        self._impact_counter.save_counts()
 
     def record_coordinator_time(self, unix_time: float) -> None:
         self.source.freshness.record_coordinator_time(unix_time)
@@ -216,6 +229,7 @@ class ForecastHost(Host):
                 self._output.write(line)
             if forecasts:
                 self._surge_counter.record_forecasts(self.source.get_telemetry(), forecasts)
+                self._impact_counter.record_lines(self.source.get_telemetry(), records)
         with self._record_errors(DeviceFault.OUTPUT, "write the forecast file"):
             if self._file is not None:
                 self._file.save_lines()

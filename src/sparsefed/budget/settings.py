@@ -14,6 +14,7 @@ from sparsefed.protocol.widening import Widening
 from sparsefed.units import SECONDS_PER_DAY
 
 MAXIMUM_DAILY_BYTES = 2**40
+MAXIMUM_CONTROL_SHARE = 0.9
 
 
 class Mode(msgspec.Struct, frozen=True):
@@ -58,6 +59,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     """The model's guaranteed part of `daily_bytes`. The default model has what the others leave."""
     minimum_tier: int | None = None
     """Devices of smaller tiers do not get the model. Only an added model has one."""
+    control_share: float | None = None
+    """Of the devices, which are in the two control groups. `None`: no device reports its impact."""
 
     def get_recipe(self) -> Recipe:
         return self.recipe or PRESETS[self.preset]
@@ -84,6 +87,11 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
             if not re.match(ADDRESS_PATTERN, address):
                 raise InputError(f"the device address {address!r} is not a valid HOST:PORT")
             parse_address(address)
+        if not 0 <= (self.control_share or 0) <= MAXIMUM_CONTROL_SHARE:
+            raise InputError(
+                f"control_share must be between 0 and {MAXIMUM_CONTROL_SHARE}, "
+                f"not {self.control_share}"
+            )
         self._check_privacy()
 
     def _check_privacy(self) -> None:

@@ -5,6 +5,7 @@ import time
 from sparsefed.device.serving.comparison import Scorer
 from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
+from sparsefed.protocol.impact import ImpactCounts
 from sparsefed.protocol.surges import SurgeCounts
 from sparsefed.protocol.widening import Widening
 
@@ -47,6 +48,13 @@ class Host:
     def create_scorer(self) -> Scorer | None:
         """Return what compares two sets of weights on the rows from now on, if the host can."""
         return None
+
+    def list_impact_counts(self) -> tuple[ImpactCounts, ...]:
+        """Return the finished days that no gateway is known to have."""
+        return ()
+
+    def record_impact_group(self, group: int, sent_counts: tuple[ImpactCounts, ...]) -> None:
+        """Receive the group under which to count, or 0, in the reply to `sent_counts`."""
 
     def record_surge_threshold(self, threshold: float | None) -> None:
         """Receive the probability above which to flag a surge. None withdraws the last one."""

@@ -48,6 +48,7 @@ class Reporter:
             error_percent=error_percent,
             regression_percent=regression_percent,
             surge_counts=None if surge_counts == self._sent_surge_counts else surge_counts,
+            impact_counts=self._host.list_impact_counts(),
             comparison=None if is_busy else self._comparison.compare_versions(),
             cannot_compare=error_percent is not None and self._create_scorer() is None,
         )
@@ -55,6 +56,7 @@ class Reporter:
     def receive_reply(self, check_in: CheckIn, reply: Reply) -> None:
         self._sent_surge_counts = check_in.surge_counts or self._sent_surge_counts
         self._comparison.follow_assignment(self._served_model.assignment)
+        self._host.record_impact_group(reply.impact_group, check_in.impact_counts)
         # A gateway may store no errors from a verdict query, or from a check-in to be repeated.
         has_errors = (check_in.error_percent, check_in.regression_percent) != _NO_PERCENTS
         if has_errors and check_in.pending is None and reply.action is not Action.CHECK_IN:

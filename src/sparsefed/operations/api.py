@@ -26,6 +26,7 @@ from sparsefed.operations.connection_order import ConnectionOrder
 from sparsefed.operations.dashboard.pages import Dashboard
 from sparsefed.operations.fleet import FleetMonitor
 from sparsefed.operations.handlers import OperatorHandlers
+from sparsefed.operations.impact.routes import ImpactReader
 from sparsefed.operations.metrics import MetricsExporter
 from sparsefed.operations.models.dispatch import list_model_routes
 from sparsefed.operations.models.routes import list_registry_routes
@@ -45,6 +46,7 @@ def create_operator_application(
     fleet = FleetMonitor(context, leader.fleet)
     rejections = RejectionCounter(get_rejection_directory(context.cache_directory))
     authenticator = Authenticator(context.metadata, node, rejections)
+    impact = ImpactReader(context)
     monitors = {context.model_id: fleet}
 
     def get_monitor(selected: CoordinatorContext) -> FleetMonitor:
@@ -61,7 +63,7 @@ def create_operator_application(
         monitor = get_monitor(selected)
         return [
             web.get(METRICS_PATH, MetricsExporter(selected, leader, node, monitor).get_metrics),
-            web.get(DASHBOARD_PATH, Dashboard(selected, node, monitor).get_page),
+            web.get(DASHBOARD_PATH, Dashboard(selected, node, monitor, impact).get_page),
             *OperatorHandlers(selected, node, monitor).list_routes(),
             *RolloutRoutes(selected).list_routes(),
             *list_change_routes(selected, node),
@@ -102,6 +104,7 @@ def create_operator_application(
             web.get("/readyz", check_readiness),
             *list_model_routes(context, list_routes, _FLEET_PATHS),
             *list_registry_routes(context),
+            *impact.list_routes(),
             *AccessRoutes(context).list_routes(),
             *BackupRoutes(context, node).list_routes(),
         ]

@@ -19,6 +19,7 @@ from sparsefed.coordinator.devices.revocations import REVOCATIONS_PATH
 from sparsefed.coordinator.devices.totals.activity import DeviceState
 from sparsefed.coordinator.devices.totals.summary import FleetSummary
 from sparsefed.coordinator.fleet.records import Window
+from sparsefed.coordinator.impact.estimates import Impact
 from sparsefed.coordinator.models.records import Epoch, VersionQuality, VersionRecord
 from sparsefed.coordinator.rollouts.changes import resolve_version
 from sparsefed.coordinator.rollouts.decision import DEFAULT_STEP_SECONDS
@@ -181,6 +182,10 @@ class OperatorClient:
 
     def get_status(self) -> ClusterStatus:
         return self.request("GET", "/v1/status", None, ClusterStatus)
+
+    def get_impact(self, day_count: int = 30) -> Impact:
+        """Return the figures of the fleet and its control groups in the last `day_count` days."""
+        return self.request("GET", f"/v1/impact/{day_count}", None, Impact, _LONG_TIMEOUT_SECONDS)
 
     def get_fleet(self, site: str | None = None, limit_sites: bool = False) -> FleetSummary | None:
         """Return recent totals by tier and site, or None during a node's first long scan.

@@ -32,6 +32,7 @@ from sparsefed.coordinator.state.cluster_secrets import SECRETS_QUERY
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import change_settings, roll_back
 from sparsefed.coordinator.state.view import read_view, read_view_with
+from sparsefed.errors import InputError
 from sparsefed.model.digest import compute_model_digest
 from sparsefed.operations.change_guard import (
     assign_devices,
@@ -141,6 +142,8 @@ class OperatorHandlers:
     async def update_settings(self, request: web.Request) -> web.Response:
         """Answer null if the optional query parameter `revision` is out of date."""
         changes = await read_json_body(request, dict[str, Any])
+        if changes.get("control_share") and "forecaster" not in self._context.manifest.attributes:
+            raise InputError("control_share needs the built-in forecaster, which counts the impact")
         async with guard_change(request, self._context.metadata, assign_settings(changes)) as guard:
             control = await change_settings(
                 self._context.replace_metadata(guard),

@@ -21,6 +21,7 @@ from enum import IntEnum
 
 from sparsefed.compression.update import Compression
 from sparsefed.protocol.binary import encode_record
+from sparsefed.protocol.impact import ImpactCounts
 from sparsefed.protocol.models import AnnouncedModel
 from sparsefed.protocol.serving import Comparison, ServingAssignment
 from sparsefed.protocol.slack import FULL_SEGMENT_BYTES
@@ -185,6 +186,8 @@ class CheckIn:
     """For the default model: `compute_model_checksum` of the last `Reply.models` that is saved."""
     withheld_bytes: int = 0
     """Wire bytes, beyond `spent_bytes`, that the meter keeps for the device's other models."""
+    impact_counts: tuple[ImpactCounts, ...] = ()
+    """With an `impact_group`: the finished days, until a reply arrives."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -304,6 +307,8 @@ class Reply:
     """In the reply to a check-in: the site's setting. It never loosens the enrollment's."""
     models: tuple[AnnouncedModel, ...] | None = None
     """The added models for the device's tier, if the check-in had the checksum of others."""
+    impact_group: int = 0
+    """In the reply to a check-in: the `ImpactGroup` under which to count. 0: count nothing."""
 
 
 @dataclass(frozen=True, slots=True)

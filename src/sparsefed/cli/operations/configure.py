@@ -1,10 +1,12 @@
 """`sparsefed configure`."""
 
 import argparse
+import contextlib
 import sys
 from collections.abc import Callable, Iterable
 from typing import get_args
 
+from sparsefed.budget.settings import MAXIMUM_CONTROL_SHARE
 from sparsefed.cli.options import (
     SETTING_OPTIONS,
     add_config_argument,
@@ -20,6 +22,7 @@ from sparsefed.cli.site_options import (
     get_site_changes,
 )
 from sparsefed.coordinator.rollouts.records import FLEET_PIN, Gate
+from sparsefed.errors import InputError
 from sparsefed.protocol.widening import DEFAULT_WIDENING, WIDENINGS
 
 _AUTOMATIC = "auto"
@@ -50,6 +53,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         choices=get_args(Gate),
         help="whether devices compare a new version before they forecast with it (default: auto, "
         "which is on in a large enough fleet)",
+    )
+    parser.add_argument(
+        "--control-share",
+        type=_parse_share,
+        default=argparse.SUPPRESS,
+        metavar=f"X|{_AUTOMATIC}",
+        help="the share of the devices in control groups, for 'status --impact': half forecast "
+        "without a version, and half widen on the present load (default: none, and no reports)",
     )
     add_site_arguments(parser)
 
@@ -91,6 +102,10 @@ def run_command(arguments: argparse.Namespace) -> int:
     changes = get_setting_changes(arguments)
     if arguments.widening is not None:
         changes["widening"] = None if arguments.widening == _AUTOMATIC else arguments.widening
+    if "control_share" in arguments:
+        if arguments.site is not None:
+            raise InputError("--control-share applies to the whole fleet, so it takes no --site")
+        changes["control_share"] = arguments.control_share
     if arguments.site is not None or get_site_changes(arguments):
         configure_site(arguments, changes)
         return 0
@@ -110,6 +125,8 @@ def run_command(arguments: argparse.Namespace) -> int:
         print(f"device_addresses = {', '.join(addresses)} (fixed)")
     if widening := state.settings.widening:
         print(f"widening = {widening} (fixed)")
+    if (control_share := state.settings.control_share) is not None:
+        print(f"control_share = {control_share:g} (fixed)")
     if rollouts.gate != _AUTOMATIC:
         print(f"gate = {rollouts.gate} (fixed)")
     if FLEET_PIN in rollouts.pins:
@@ -125,6 +142,17 @@ def _format_value(value: float, source: str, is_count: bool) -> str:
     if is_count:  # The plan has the mean cohort size.
         return str(max(round(value), 1))
     return f"{round(value, 1) if source == _AUTOMATIC and value >= 1 else value:.15g}"
+
+
+def _parse_share(text: str) -> float | None:
+    if text == _AUTOMATIC:
+        return None
+    with contextlib.suppress(ValueError):
+        if 0 <= (share := float(text)) <= MAXIMUM_CONTROL_SHARE:
+            return share
+    raise argparse.ArgumentTypeError(
+        f"{text!r} is not a share from 0 to {MAXIMUM_CONTROL_SHARE} or {_AUTOMATIC!r}"
+    )
 
 
 def _allow_automatic(parse_number: Callable[[str], float]) -> Callable[[str], float | None]:

@@ -16,6 +16,7 @@ from sparsefed.errors import InputError
 from sparsefed.operations import presentation
 from sparsefed.operations.client import OperatorClient
 from sparsefed.operations.health.findings import get_severity, list_findings, remove_repetitions
+from sparsefed.operations.impact.tables import describe_impact, tabulate_impact
 
 _DEVICE_ORDER = attrgetter("site", "device_id")
 
@@ -32,11 +33,21 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--silent", action="store_true", help="list the devices that are overdue or were never seen"
     )
     subject.add_argument("--quarantined", action="store_true", help="list the quarantined devices")
+    subject.add_argument(
+        "--impact", action="store_true", help="compare the fleet with its control groups"
+    )
+    parser.add_argument(
+        "--days", type=int, metavar="N", help="the period of --impact, up to 366 (default: 30)"
+    )
 
 
 def run_command(arguments: argparse.Namespace) -> int:
+    if arguments.days is not None and not (arguments.impact and 0 < arguments.days < 10**10):
+        raise InputError("--days needs --impact and a number from 1 to 366")
     with connect_operator(arguments) as client:
-        if arguments.device is not None:
+        if arguments.impact:
+            data, text = _describe_impact(client, arguments.days)
+        elif arguments.device is not None:
             data, text = _describe_device(client, arguments.device)
         elif arguments.silent:
             data, text = _list_silent_devices(client)
@@ -108,6 +119,11 @@ def _convert_group(group: GroupSummary) -> dict[str, Any]:
     }
     derived = {"gain": group.gain, "has_outage": group.has_outage, "surges": surges}
     return msgspec.structs.asdict(group) | derived
+
+
+def _describe_impact(client: OperatorClient, day_count: int | None) -> tuple[object, str]:
+    impact = client.get_impact(day_count) if day_count else client.get_impact()
+    return impact, f"{format_table(tabulate_impact(impact))}\n{describe_impact(impact)}"
 
 
 def _describe_device(client: OperatorClient, device_id: str) -> tuple[object, str]:

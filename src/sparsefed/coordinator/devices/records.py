@@ -192,6 +192,22 @@ class SurgeReport(Record, frozen=True, gc=False):
     regression_percent: int | None = None
 
 
+class ImpactEntry(Record, frozen=True, gc=False):
+    """The `ImpactSums` that a device has reported for `group` on the ledger's `day`."""
+
+    day: int
+    group: int
+    sums: tuple[int, ...]
+
+
+class ImpactReport(Record, frozen=True, gc=False):
+    counted_days: tuple[int, ...] = ()
+    """The newest `ImpactCounts.day`s, so that a repeated check-in counts once."""
+    metered_day: int = -1
+    """The same for the wire meter's last finished day."""
+    entries: tuple[ImpactEntry, ...] = ()
+
+
 class Screening(Record, frozen=True, gc=False):
     """What the gateways have concluded from a device's recent updates."""
 
@@ -238,6 +254,7 @@ class ModelProgress(Record, frozen=True, gc=False):
     """Whether the contact at `due_time` is no turn to train."""
     serving_report: ServingReport | None = None
     """None while the head forecasts."""
+    impact_report: ImpactReport | None = None
 
 
 _NO_PROGRESS = ModelProgress()

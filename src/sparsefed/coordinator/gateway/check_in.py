@@ -18,6 +18,12 @@ from sparsefed.coordinator.gateway import allowance, ledger, privacy, selection
 from sparsefed.coordinator.gateway.credentials import KEY_SERIAL_BYTES
 from sparsefed.coordinator.gateway.decision import Decision, RequestContext
 from sparsefed.coordinator.gateway.verdicts import decide_query
+from sparsefed.coordinator.impact.reports import (
+    NO_MEMBERSHIP,
+    Membership,
+    find_membership,
+    update_impact_report,
+)
 from sparsefed.coordinator.rollouts.assignment import (
     find_assignment,
     list_held_versions,
@@ -26,6 +32,7 @@ from sparsefed.coordinator.rollouts.assignment import (
 from sparsefed.coordinator.state.surges import compute_threshold, update_surge_report
 from sparsefed.protocol.addresses import compute_address_checksum
 from sparsefed.protocol.faults import DeviceFault, is_other_interval
+from sparsefed.protocol.impact import ImpactGroup
 from sparsefed.protocol.manifest_transfer import MAXIMUM_COMPRESSED_BYTES, compress_manifest
 from sparsefed.protocol.messages import (
     DIGEST_BYTES,
@@ -60,11 +67,18 @@ async def decide_check_in(
     serving = find_assignment(
         context.view.rollouts, device_number, record.enrollment, check_in.agent_version
     )
+    membership = find_membership(context.view, device_number, record, check_in)
+    if membership.group is ImpactGroup.WITHOUT_VERSION:
+        serving = ServingAssignment(0)
+    impact_report = update_impact_report(
+        record.progress.impact_report, check_in, membership.reporting_group, context.view.clock.day
+    )
     metered = replace(record, ledger=ledger.record_meter(record, check_in, context.view))
     report = update_surge_report(
         record.progress.surge_report, check_in.surge_counts, context.view.clock.day
     )
-    metered = selection.rebook_turn(context, metered.replace_progress(surge_report=report))
+    metered = metered.replace_progress(surge_report=report, impact_report=impact_report)
+    metered = selection.rebook_turn(context, metered)
     if 0 < record.ledger.daily_bytes < metered.ledger.daily_bytes:
         # The lower budget may have deferred the device to the next day.
         metered = selection.cancel_deferral(context, metered)
@@ -72,16 +86,20 @@ async def decide_check_in(
         # The reply carries the budget, so the next check-in has the matching reserve.
         # The new budget may not pay for that check-in, so this one counts as a contact.
         reply = context.create_reply(metered, action=Action.CHECK_IN)
-        reply = _add_announcements(context, metered, check_in, reply, serving)
+        reply = _add_announcements(context, metered, check_in, reply, serving, membership)
         contact = _create_contact(context, metered, check_in, reply)
         return Decision(reply, _record_contact(metered, check_in, contact))
     held_versions = list_held_versions(serving, check_in.shells[0].version)
     decision = await _decide_reply(context, metered, check_in, held_versions, read_difference)
-    reply = _add_announcements(context, metered, check_in, decision.reply, serving)
+    reply = _add_announcements(context, metered, check_in, decision.reply, serving, membership)
     decision = decision._replace(reply=reply)
     has_lost_meter = metered.ledger.unmetered_bytes > record.ledger.unmetered_bytes
     has_lost_meter |= metered.ledger.may_reset_meter and not record.ledger.may_reset_meter
-    if decision.record is None and (has_lost_meter or report != record.progress.surge_report):
+    has_report = (report, impact_report) != (
+        record.progress.surge_report,
+        record.progress.impact_report,
+    )
+    if decision.record is None and (has_lost_meter or has_report):
         decision = decision._replace(record=metered)
     return decision
 
@@ -114,6 +132,7 @@ def _add_announcements(
     check_in: CheckIn,
     reply: Reply,
     serving: ServingAssignment | None = None,
+    membership: Membership = NO_MEMBERSHIP,
 ) -> Reply:
     """Add the settings that every check-in gets."""
     control, fields = context.view.control, dict[str, Any]()
@@ -134,7 +153,12 @@ def _add_announcements(
     ):
         fields["surge_threshold"] = threshold
     site = context.view.sites.get(record.enrollment.site)
-    if widening := (site.widening if site else None) or control.settings.widening:
+    if membership.reporting_group:
+        fields["impact_group"] = membership.reporting_group
+    widening = (site.widening if site else None) or control.settings.widening
+    if membership.group is ImpactGroup.REACTIVE and widening != "off":
+        widening = "reactive"
+    if widening:
         fields["widening"] = WIDENINGS.index(widening)
     if site and site.sharing == "none":
         fields["site_shares_nothing"] = True

@@ -39,10 +39,15 @@ def receive_check_in(
         record = replace(record, privacy=state)
     progress = record.progress
     has_comparison = progress.serving_report and progress.serving_report.rollout_number
-    if progress.error_report or progress.surge_report or progress.screening or has_comparison:
+    reports = progress.error_report, progress.surge_report, progress.impact_report
+    if any(reports) or progress.screening or has_comparison:
         screening = progress.screening and replace(progress.screening, sketch=b"")
         record = record.replace_progress(
-            error_report=None, surge_report=None, serving_report=None, screening=screening
+            error_report=None,
+            surge_report=None,
+            serving_report=None,
+            impact_report=None,
+            screening=screening,
         )
     return record, restrict_check_in(check_in, check_in.can_train and not shares_nothing)
 

@@ -10,6 +10,7 @@ import structlog
 from sparsefed.coordinator.clock.driver import ClockDriver, RoundTime
 from sparsefed.coordinator.devices.log_checkpoints import maintain_checkpoints
 from sparsefed.coordinator.devices.totals.scanner import FleetScanner
+from sparsefed.coordinator.impact.history import ImpactArchiver
 from sparsefed.coordinator.leader.fleet_values import update_fleet_values
 from sparsefed.coordinator.leader.lease import LeaderLease
 from sparsefed.coordinator.leader.merge import compile_merge
@@ -66,6 +67,7 @@ class Leader:
         self._clock = clock
         self._rounds = _ModelRounds(context, self.fleet)
         self._simulated_models: dict[int, tuple[_ModelRounds, Publisher]] = {}
+        self._impact = ImpactArchiver(context)
         self._lease = LeaderLease(context, clock.list_standby_candidates)
 
     def get_scanner(self, context: CoordinatorContext) -> FleetScanner:
@@ -138,6 +140,7 @@ class Leader:
             return
         if time is not None and view.clock.window and view.control.models.added:
             view = await self._drive_simulated_models(view, time)
+        await self._impact.store_ended_days(view)
         seconds = _ROUND_POLL_SECONDS + count_updates(publisher.segments) * _POLL_SECONDS_PER_UPDATE
         await self._clock.wait_for_time(view, watch, seconds)
 

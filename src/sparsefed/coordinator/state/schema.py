@@ -33,6 +33,7 @@ from sparsefed.coordinator.fleet.records import (
     Sites,
     StoredSettings,
 )
+from sparsefed.coordinator.impact.records import IMPACT_PREFIX, ImpactDay
 from sparsefed.coordinator.models.keys import (
     ARCHIVE_PREFIX,
     BLOB_HOLD_PREFIX,
@@ -80,6 +81,8 @@ class SnapshotGroup(Enum):
     """Single keys, which are read together."""
     VERSIONS = auto()
     """The prefix is followed by a version, and those after the head's are left out."""
+    DAYS = auto()
+    """The prefix is followed by a day. Each value is written once, and depends on no other."""
 
 
 class BackupPolicy(Enum):
@@ -118,6 +121,7 @@ SCHEMA = {
     ARCHIVE_PREFIX: KeySchema(VersionArchive, group=SnapshotGroup.VERSIONS),
     SNAPSHOT_PREFIX: KeySchema(Snapshot, group=SnapshotGroup.VERSIONS),
     QUALITY_PREFIX: KeySchema(StoredQuality, group=SnapshotGroup.VERSIONS),
+    IMPACT_PREFIX: KeySchema(ImpactDay, group=SnapshotGroup.DAYS),
     records.TOKENS_KEY: _exclude_key(records.NamedTokens),
     LOG_PREFIX: _exclude_key(None),
     TABLE_CHECKPOINT_KEY: _exclude_key(None),

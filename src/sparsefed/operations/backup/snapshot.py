@@ -41,7 +41,7 @@ from sparsefed.operations.backup.messages import (
 from sparsefed.operations.node import NodeInterface
 from sparsefed.protocol.messages import Verdict
 from sparsefed.storage.blobs import BlobPointer
-from sparsefed.storage.metadata import scan_pages
+from sparsefed.storage.metadata import get_prefix_end, scan_pages
 from sparsefed.version import VERSION_CODE
 
 _PAGE_SIZE = 512  # A segment has several kilobytes.
@@ -192,6 +192,9 @@ async def _read_snapshot(context: CoordinatorContext) -> tuple[ClusterView, dict
         ranges = [
             (prefix + key, f"{prefix}{key}{view.head.version + 1:010}")
             for key in list_keys(SnapshotGroup.VERSIONS)
+        ]
+        ranges += [
+            (prefix + key, get_prefix_end(prefix + key)) for key in list_keys(SnapshotGroup.DAYS)
         ]
         for key_range in ranges:
             async for page in scan_pages(metadata, key_range, _PAGE_SIZE):

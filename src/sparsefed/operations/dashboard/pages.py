@@ -36,9 +36,12 @@ from sparsefed.operations.health.unavailability import (
     explain_unavailability,
     explain_unready_reason,
 )
+from sparsefed.operations.impact.routes import ImpactReader
+from sparsefed.operations.impact.tables import describe_impact, tabulate_impact
 from sparsefed.operations.node import NodeInterface
 from sparsefed.operations.quality import MINIMUM_REPORT_COUNT, pool_reports, read_quality
 from sparsefed.operations.rollouts import text as rollout_text
+from sparsefed.protocol.messages import DEFAULT_MODEL_ID
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.storage.metadata import MetadataUnavailableError
 
@@ -53,11 +56,15 @@ _POLICY = (
 
 class Dashboard:
     def __init__(
-        self, context: CoordinatorContext, node: NodeInterface, fleet: FleetMonitor
+        self,
+        context: CoordinatorContext,
+        node: NodeInterface,
+        fleet: FleetMonitor,
+        impact: ImpactReader,
     ) -> None:
         self._context = context
         self._node = node
-        self._fleet = fleet
+        self._fleet, self._impact = fleet, impact
         self._root_query = Query()
         self._environment = jinja2.Environment(
             loader=jinja2.PackageLoader("sparsefed.operations.dashboard"),
@@ -133,6 +140,9 @@ class Dashboard:
                 return query.view, values
             if query.site or query.condition or query.search:
                 return "devices", values | await self._read_devices(scan, query)
+        if status.settings.control_share is not None and self._context.model_id == DEFAULT_MODEL_ID:
+            impact = await self._impact.read_impact()
+            values["impact"] = describe_impact(impact), tabulate_impact(impact)
         values["facts"] = Facts(status, fleet)
         return "overview", values | await self._read_charts(status, fleet)
 

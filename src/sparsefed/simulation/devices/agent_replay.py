@@ -38,9 +38,11 @@ class BlockInputs:
     guard_indices: Rows
 
     @classmethod
-    def from_block(cls, block: Block, rows: Rows, has_model: bool) -> "BlockInputs":
+    def from_block(
+        cls, block: Block, rows: Rows, has_model: bool, inputs: ForecastInputs | None = None
+    ) -> "BlockInputs":
         guards = _gather_guard_inputs(block, rows, has_model)
-        return cls(block.gather_forecast_inputs(rows), *guards)
+        return cls(inputs or block.gather_forecast_inputs(rows), *guards)
 
     def select_rows(self, indices: Rows) -> "BlockInputs":
         """`indices` are ascending."""
@@ -140,8 +142,7 @@ class AgentReplay:
             if not (inputs := cache.get(start)):
                 inputs = BlockInputs.from_block(block, rows, has_model) if block.has_fit else None
             elif not has_model:
-                guards = _gather_guard_inputs(block, rows, has_model)
-                inputs = BlockInputs(inputs.forecast_inputs, *guards)
+                inputs = BlockInputs.from_block(block, rows, has_model, inputs.forecast_inputs)
             yield block, rows, inputs
             start += len(rows)
 

@@ -17,6 +17,7 @@ from sparsefed.protocol.tiers import TIERS
 from sparsefed.simulation.devices.agent_replay import AgentReplay, Outputs, get_surges, store_surges
 from sparsefed.simulation.devices.cached_history import CachedHistory, FitCache
 from sparsefed.simulation.devices.cleaned_views import CleanedViews
+from sparsefed.simulation.devices.impact_reporter import ImpactReporter
 from sparsefed.simulation.evaluation.congestion import compute_capacity
 from sparsefed.simulation.evaluation.device_evaluation import DevicePredictor
 from sparsefed.simulation.scenario.definition import Scenario
@@ -69,6 +70,16 @@ class BuiltInModel:
             self._forecaster,
             lambda: self._views.get_device_history(get_row_count()),
             self.width_policy,
+        )
+
+    def create_impact_reporter(
+        self, get_row_count: Callable[[], int], get_model: Callable[[], ModelSlice | None]
+    ) -> ImpactReporter:
+        return ImpactReporter(
+            self._config,
+            self.width_policy,
+            lambda: self._views.get_device_history(get_row_count()),
+            lambda: self._forecaster.create_network(get_model()),
         )
 
     @cached_property

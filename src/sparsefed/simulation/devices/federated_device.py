@@ -13,7 +13,10 @@ from sparsefed.device.privacy.allowance import write_first_allowance
 from sparsefed.device.runner import Runner
 from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.device.transport import Transport
+from sparsefed.forecasting.forecaster import ModelSlice
 from sparsefed.protocol.credentials import Credential
+from sparsefed.protocol.serving import ServingAssignment
+from sparsefed.simulation.devices.built_in_model import BuiltInModel
 from sparsefed.simulation.devices.device import ShardContext, SimulatedDevice
 from sparsefed.simulation.devices.firmware import (
     SimulatedHost,
@@ -63,6 +66,11 @@ class FederatedDevice(SimulatedDevice):
         self._defect = create_defect(context.setup, profile)
         self._renewal_file = RenewalFile(MemoryStorage(), credential.secret, self._recorder)
         self._surge_reporter = self._create_surge_reporter(lambda: self._link.time)
+        self._impact_reporter = None
+        if scenario.training.control_share is not None and isinstance(self._model, BuiltInModel):
+            self._impact_reporter = self._model.create_impact_reporter(
+                lambda: self._count_arrived_rows(self._link.time), self._get_fleet_slice
+            )
         write_first_meter(self._storage, credential)
         write_first_allowance(self._storage, credential)
         self._boot()
@@ -94,6 +102,19 @@ class FederatedDevice(SimulatedDevice):
         self._link.close_socket()
         self._recorder.record_wire_bytes(self._link.take_wire_bytes())
         self._recorder.record_mass(self._agent.updates)
+
+    def count_impact(self) -> None:
+        if reporter := self._impact_reporter:
+            self._link.advance_to(self._context.setup.end_time)
+            reporter.replay_ended_days()
+            self.totals.impact_sums = list(map(list, reporter.group_sums.values()))
+
+    def _get_fleet_slice(self) -> ModelSlice | None:
+        """Return the served weights, or in the group without a version those of the head."""
+        head, model = self._agent.head, self._agent.model
+        if model.assignment != ServingAssignment(0):
+            return self._get_model_slice()
+        return (head.get_weights(), head.shell_count) if head.is_usable else None
 
     def _get_trained_weights(self) -> NDArray[np.float32] | None:
         return self._agent.model.get_weights() if self._agent.model.is_usable else None
@@ -143,6 +164,7 @@ class FederatedDevice(SimulatedDevice):
             forecaster,
             self._surge_reporter,
             lambda: self._create_scorer(lambda: link.time),
+            self._impact_reporter,
         )
         transport = Transport(
             self._credential.addresses,

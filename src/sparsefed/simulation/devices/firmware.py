@@ -13,8 +13,10 @@ from sparsefed.device.host import Host
 from sparsefed.device.serving.comparison import Scorer
 from sparsefed.device.trainer import Trainer, set_input_noise
 from sparsefed.forecasting.forecaster import Forecaster
+from sparsefed.protocol.impact import ImpactCounts
 from sparsefed.protocol.messages import Reply
 from sparsefed.protocol.surges import SurgeCounts
+from sparsefed.simulation.devices.impact_reporter import ImpactReporter
 from sparsefed.simulation.devices.link import Link
 from sparsefed.simulation.devices.own_model import OwnModel
 from sparsefed.simulation.devices.surge_reporter import SurgeReporter
@@ -94,8 +96,9 @@ class SimulatedHost(Host):
         forecaster: Forecaster | OwnModel,
         surge_reporter: SurgeReporter | None,
         create_scorer: Callable[[], Scorer | None],
+        impact_reporter: ImpactReporter | None,
     ) -> None:
-        self._create_scorer = create_scorer
+        self._create_scorer, self._impact_reporter = create_scorer, impact_reporter
         self._surge_reporter = surge_reporter
         self._link = link
         self._forecaster = forecaster
@@ -116,6 +119,13 @@ class SimulatedHost(Host):
 
     def create_scorer(self) -> Scorer | None:
         return self._create_scorer()
+
+    def list_impact_counts(self) -> tuple[ImpactCounts, ...]:
+        return self._impact_reporter.list_counts() if self._impact_reporter else ()
+
+    def record_impact_group(self, group: int, sent_counts: tuple[ImpactCounts, ...]) -> None:
+        if self._impact_reporter:
+            self._impact_reporter.receive_reply(group, sent_counts)
 
     def record_surge_threshold(self, threshold: float | None) -> None:
         if self._surge_reporter:

@@ -6,6 +6,7 @@ from typing import Any
 import msgspec
 
 from sparsefed.budget.plan import Plan
+from sparsefed.coordinator.impact.estimates import Impact
 from sparsefed.errors import InputError
 from sparsefed.files import write_with_cleanup
 from sparsefed.operations.rollouts.messages import RolloutStatus
@@ -38,6 +39,8 @@ class DeviceTotals(msgspec.Struct, array_like=True):
     reboot_count: int = 0
     is_quarantined: bool = False
     """At the run's end."""
+    impact_sums: list[list[int]] = []
+    """With control groups: the `ImpactSums` that the device would have had in each group."""
 
 
 class HeldModel(msgspec.Struct, frozen=True, array_like=True):
@@ -75,6 +78,7 @@ class ClusterSummary(msgspec.Struct, frozen=True):
     minimum_quorum: int | None = None
     """Of those versions. The automatic quorum falls while many devices are absent."""
     rollouts: RolloutStatus = RolloutStatus()
+    impact: Impact | None = None
 
 
 class ShardResult(msgspec.Struct, frozen=True, kw_only=True):

@@ -19,6 +19,7 @@ from sparsefed.simulation.evaluation import results
 from sparsefed.simulation.evaluation.quality import merge_forecasts, summarize_quality
 from sparsefed.simulation.evaluation.results import ShardResult
 from sparsefed.simulation.report.fleet_statistics import (
+    summarize_impact,
     summarize_participation,
     summarize_usage,
     summarize_version_lag,
@@ -128,6 +129,7 @@ def _create_report(shards: Sequence[ShardResult], audit: AuditResult) -> dict[st
             for violation in audit.violations
         ],
         "audit_gaps": [*audit.gaps, *_list_result_gaps(shards)],
+        "impact": summarize_impact(devices, cluster.impact if cluster else None),
         "participation": summarize_participation(devices),
         "usage": summarize_usage(shards, len(devices)),
         "version_lag": summarize_version_lag(shards, versions),

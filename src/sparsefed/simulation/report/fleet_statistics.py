@@ -5,8 +5,10 @@ from collections import defaultdict
 from collections.abc import Sequence
 from typing import Any
 
+import msgspec
 import numpy as np
 
+from sparsefed.coordinator.impact.estimates import Impact, estimate_impact
 from sparsefed.simulation.evaluation.results import (
     DeviceTotals,
     HeldModel,
@@ -91,3 +93,18 @@ def _summarize_lag(models: Sequence[HeldModel], head_version: int) -> dict[str, 
         "p90_lag": float(np.percentile(lags, 90)),
         "mean_shell_count": float(np.average([m.shell_count for m in models], weights=counts)),
     }
+
+
+def summarize_impact(devices: Sequence[DeviceTotals], impact: Impact | None) -> Any:
+    """Return the cluster's estimate, and the differences with all devices in each group."""
+    sums = [device.impact_sums for device in devices if device.impact_sums]
+    if impact is None or not sums:
+        return None
+    exact = estimate_impact(
+        np.array(sums, np.float64).sum(0, keepdims=True), None, impact.day_count
+    )
+    differences = {
+        group: {name: each and each.value for name, each in msgspec.structs.asdict(x).items()}
+        for group, x in exact.differences.items()
+    }
+    return msgspec.to_builtins(impact) | {"exact_differences": differences}

@@ -6,7 +6,9 @@ from typing import TypedDict
 
 import numpy as np
 
-_CONFIDENCE = 0.95
+from sparsefed.aggregation.student_t import compute_t_quantile
+
+_TAIL_PROBABILITY = 0.025
 
 
 class Estimate(TypedDict):
@@ -46,12 +48,4 @@ def _compute_margin(samples: Sequence[np.ndarray]) -> float:
     if (variance := variances.sum()) == 0:
         return 0.0
     degrees_of_freedom = 1 / (np.square(variances / variance) / (counts - 1)).sum()
-    return _compute_quantile(degrees_of_freedom) * math.sqrt(variance)
-
-
-def _compute_quantile(degrees_of_freedom: float) -> float:
-    """With `t = sqrt(n) * tan(angle)`, the density is proportional to `cos(angle) ** (n - 1)`."""
-    edges = np.linspace(0, math.pi / 2, 10_001)
-    sums = np.cumsum(np.cos((edges[1:] + edges[:-1]) / 2) ** (degrees_of_freedom - 1))
-    angle = np.interp(_CONFIDENCE * sums[-1], sums, edges[1:])
-    return math.sqrt(degrees_of_freedom) * math.tan(angle)
+    return compute_t_quantile(_TAIL_PROBABILITY, degrees_of_freedom) * math.sqrt(variance)

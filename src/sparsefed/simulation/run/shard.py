@@ -19,6 +19,7 @@ from sparsefed.budget.plan import Plan
 from sparsefed.budget.planner import create_plan
 from sparsefed.budget.settings import get_mode
 from sparsefed.cluster.config.cluster_config import ClusterConfig, create_operator_client
+from sparsefed.coordinator.impact.history import RETAINED_DAY_COUNT
 from sparsefed.device.transport import StatusError, create_ssl_context
 from sparsefed.protocol.credentials import Credential
 from sparsefed.simulation.devices.device import ShardContext, SimulatedDevice
@@ -108,6 +109,8 @@ class Shard:
         records = self._client.get_device_records(numbers)
         for device, record in zip(self._devices, records, strict=True):
             device.shut_down()
+            if isinstance(device, FederatedDevice):
+                device.count_impact()
             device.totals.is_quarantined = record.quarantine is not None
         collect_verdicts(self._history, self._client)
         cluster = self._observe_cluster() if observes_cluster else None
@@ -196,8 +199,10 @@ class Shard:
         status = self._client.get_status()
         minimum_quorum = min((record.quorum for record in records if record.quorum), default=None)
         node_count = len(self._assignment.config.nodes)
+        has_groups = status.settings.control_share is not None
+        impact = self._client.get_impact(RETAINED_DAY_COUNT) if has_groups else None
         return results.ClusterSummary(
-            node_count, status.aborted_count, versions, minimum_quorum, status.rollouts
+            node_count, status.aborted_count, versions, minimum_quorum, status.rollouts, impact
         )
 
     def _create_result(self, cluster: results.ClusterSummary | None) -> results.ShardResult:

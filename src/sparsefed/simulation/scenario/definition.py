@@ -12,6 +12,7 @@ from msgspec import Meta, field
 from msgspec.structs import replace
 
 from sparsefed.budget.recipe import PRESETS, Preset, Recipe, change_recipe
+from sparsefed.budget.settings import MAXIMUM_CONTROL_SHARE
 from sparsefed.coordinator.rollouts.records import Gate
 from sparsefed.documents import parse_toml, read_text, read_toml
 from sparsefed.errors import InputError
@@ -131,6 +132,7 @@ class TrainingSection(_Section, frozen=True):
     """`None`: the budget that is to the model as 10 MB a day is to 65 MB."""
     recipe: dict[str, Any] = {}
     """Replaces single hyperparameters of the preset."""
+    control_share: Annotated[float, Meta(ge=0, le=MAXIMUM_CONTROL_SHARE)] | None = None
 
     def __post_init__(self) -> None:
         self.get_recipe()

@@ -73,6 +73,7 @@ def create_setup(scenario: Scenario) -> RunSetup:
         round_seconds=scenario.rounds.round_seconds,
         paused=not get_mode(preset).is_federated,
         recipe=scenario.training.get_recipe(),
+        control_share=scenario.training.control_share,
         privacy_epsilon=scenario.privacy.epsilon,
         is_privacy_yearly=scenario.privacy.yearly,
     )

@@ -1,0 +1,1 @@
+"""Control groups, and what the fleet gains against them."""
