@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from sparsefed.aggregation.validation import decode_prefix
 from sparsefed.coordinator.devices.erasure import erase_record, is_erased
-from sparsefed.coordinator.devices.records import DeviceRecord, PrivacyState
+from sparsefed.coordinator.devices.records import DeviceRecord, ModelProgress, PrivacyState
 from sparsefed.coordinator.gateway.decision import Decision, RequestContext
 from sparsefed.protocol.messages import CheckIn, Reason
 from sparsefed.protocol.privacy import (
@@ -20,6 +20,7 @@ from sparsefed.protocol.privacy import (
 )
 
 _NO_STATE = PrivacyState()
+_REPORT_NAMES = [name for name in ModelProgress.__struct_fields__ if name.endswith("_report")]
 _MAXIMUM_BLOCK_COUNT = 16
 _MINIMUM_BLOCK_NONZERO_COUNT = 256
 # Noise gives a chi-squared value of at most 31 on average, and the largest epsilon adds at most 60.
@@ -36,18 +37,12 @@ def receive_check_in(
     is_spent = check_in.is_allowance_spent or _has_used_allowance(context, record)
     state = replace(record.privacy or _NO_STATE, shares_nothing=shares_nothing, is_spent=is_spent)
     if state != record.privacy:
-        record = replace(record, privacy=state)
-    progress = record.progress
-    has_comparison = progress.serving_report and progress.serving_report.rollout_number
-    reports = progress.error_report, progress.surge_report, progress.impact_report
-    if any(reports) or progress.screening or has_comparison:
-        screening = progress.screening and replace(progress.screening, sketch=b"")
-        record = record.replace_progress(
-            error_report=None,
-            surge_report=None,
-            serving_report=None,
-            impact_report=None,
-            screening=screening,
+        record = replace(
+            record,
+            privacy=state,
+            progress=_remove_reports(record.progress),
+            other_progress={k: _remove_reports(item) for k, item in record.other_progress.items()},
+            other_agents={},
         )
     return record, restrict_check_in(check_in, check_in.can_train and not shares_nothing)
 
@@ -98,6 +93,12 @@ def keep_erased(decision: Decision) -> Decision:
     if decision.record and is_erased(decision.record):
         return decision._replace(record=erase_record(decision.record))
     return decision
+
+
+def _remove_reports(progress: ModelProgress) -> ModelProgress:
+    """Delete what the device has sent before its setting."""
+    screening = progress.screening and replace(progress.screening, sketch=b"")
+    return replace(progress, screening=screening, **dict.fromkeys(_REPORT_NAMES))
 
 
 def _is_unshared(context: RequestContext, record: DeviceRecord) -> bool:
