@@ -70,7 +70,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar=("SITE", "NAME", "VALUE"),
         action="append",
         default=[],
-        help="set daily-bytes, training-hours, time-zone or paused of one site; repeatable",
+        help="set daily-bytes, training-hours, time-zone, sharing or paused of one site; repeatable",
     )
     parser.epilog = (
         "All nodes must be running on empty data directories. Revocations and settings are in "
