@@ -80,6 +80,14 @@ def test_site_without_sharing_stores_no_report_and_refuses_updates(cluster, devi
     assert (credential.sharing, credential.site_sharing) == ("updates", "none")
 
 
+def test_restore_keeps_a_later_sharing_none(cluster, devices, tmp_path):
+    cluster.read_output("backup", "--output", tmp_path / "file")
+    cluster.read_output("configure", "--site", "Oslo", "--sharing", "none")
+    lose_all_disks(cluster)
+    assert "'Oslo' has sharing = none" in cluster.read_output("restore", tmp_path / "file")
+    assert devices[0].check_in().site_shares_nothing
+
+
 def test_plan_and_health_expect_nothing_from_devices_without_sharing(cluster):
     cluster.read_output("configure", "--quorum", "auto")
     devices = cluster.enroll([(f"ap{index}", f"site{index % 5}", 128) for index in range(20)])

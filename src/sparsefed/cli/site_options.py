@@ -94,7 +94,8 @@ def configure_site(arguments: argparse.Namespace, setting_changes: dict[str, obj
         if changes := setting_changes | get_site_changes(arguments):
             update_site(client, arguments.site, **changes)
         status, fleet = client.get_status(), client.get_fleet(arguments.site, limit_sites=True)
-    if "daily_bytes" in changes and status.device_count:  # An empty cluster may await a restore.
+    # An empty cluster may await a restore.
+    if changes.keys() & {"daily_bytes", "sharing"} and status.device_count:
         record_site_budgets(arguments, status.sites)
     if fleet is not None and arguments.site not in fleet.sites:
         print(f"No device is enrolled at the site {arguments.site!r} yet.", file=sys.stderr)

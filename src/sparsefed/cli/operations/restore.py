@@ -14,7 +14,7 @@ from sparsefed.cli.options import add_config_argument, connect_operator
 from sparsefed.cli.site_options import parse_site_settings, record_site_budgets
 from sparsefed.cluster.config.cluster_config import ClusterConfig, load_config
 from sparsefed.cluster.config.revocation_files import collect_revocations
-from sparsefed.cluster.config.site_budget_file import load_site_budgets
+from sparsefed.cluster.config.site_budget_file import load_site_budgets, load_unshared_sites
 from sparsefed.cluster.rotation.certificates import register_authorities
 from sparsefed.cluster.rotation.configuration_state import read_certificate_stage
 from sparsefed.coordinator.devices.revocations import encode_pages
@@ -70,7 +70,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar=("SITE", "NAME", "VALUE"),
         action="append",
         default=[],
-        help="set daily-bytes, training-hours, time-zone, sharing or paused of one site; repeatable",
+        help="set daily-bytes, training-hours, time-zone, sharing or paused of a site; repeatable",
     )
     parser.epilog = (
         "All nodes must be running on empty data directories. Revocations and settings are in "
@@ -141,11 +141,19 @@ def _report_site_budgets(
         )
         if daily_bytes != saved_bytes:
             print(f"The site {name!r} has daily_bytes = {daily_bytes}, not {saved_bytes}.")
+        saved_sharing, sharing = (
+            item.get(name, DEFAULT_SITE_SETTINGS).sharing or "updates" for item in (saved, sites)
+        )
+        if sharing != saved_sharing:
+            print(f"The site {name!r} has sharing = {sharing}, not {saved_sharing}.")
 
 
 def _read_directory_state(config: ClusterConfig) -> DirectoryState | None:
     if not config.secret_path.exists():  # The holder of a named token needs no secret.
         return None
     return DirectoryState(
-        read_certificate_stage(config), config.load_secrets(), load_site_budgets(config)
+        read_certificate_stage(config),
+        config.load_secrets(),
+        load_site_budgets(config),
+        load_unshared_sites(config),
     )

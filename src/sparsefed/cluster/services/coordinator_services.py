@@ -11,7 +11,7 @@ from aiohttp.typedefs import Handler, Middleware
 from sparsefed.cluster.config.credential_files import read_certificate
 from sparsefed.cluster.config.initial_weights import read_initial_weights
 from sparsefed.cluster.config.lattice import check_lattice
-from sparsefed.cluster.config.site_budget_file import load_site_budgets
+from sparsefed.cluster.config.site_budget_file import load_site_budgets, load_unshared_sites
 from sparsefed.cluster.config.tls import create_gateway_context
 from sparsefed.cluster.node.current_model import (
     load_current_model,
@@ -232,6 +232,7 @@ def _create_interface(node: Node, stores: Stores, context: CoordinatorContext) -
         get_unready_reason=node.get_unready_reason,
         lacks_quorum=lambda: node.is_waiting_for_quorum() or bool(node.state.is_isolated),
         load_site_budgets=partial(load_site_budgets, config),
+        load_unshared_sites=partial(load_unshared_sites, config),
         initial_weights_path=config.find_initial_weights(),
         rotated_device_authorities=tuple(
             read_certificate(config.get_device_authority_path(generation))

@@ -71,6 +71,7 @@ class DirectoryState(msgspec.Struct, frozen=True):
     certificate_stage: int
     secrets: records.ClusterSecrets
     site_budgets: dict[str, int] | None = None
+    unshared_sites: tuple[str, ...] = ()
 
 
 class RestoreRequest(msgspec.Struct, frozen=True):

@@ -246,7 +246,11 @@ class Restorer:
         records = [self._node.load_site_budgets()]
         records += [request.directory.site_budgets] if request.directory else []
         recorded = [budgets for budgets in records if budgets is not None]
-        sites = restore_sites(view.sites, request.site_changes, recorded, control.plan.daily_bytes)
+        unshared_sites = {*self._node.load_unshared_sites()}
+        unshared_sites.update(request.directory.unshared_sites if request.directory else ())
+        sites = restore_sites(
+            view.sites, request.site_changes, recorded, control.plan.daily_bytes, unshared_sites
+        )
         changed_sites = {
             name: site
             for name, site in sites.items()
