@@ -122,10 +122,9 @@ def mix_candidates(guards: Sequence[Guard], candidates: Floats) -> Floats:
 
     The last candidate replaces any that is missing.
     """
-    rows = [guard.shares for guard in guards]
-    count = max(map(len, rows))
-    shares = np.array([row + (0.0,) * (count - len(row)) for row in rows], np.float32).T
-    forecasts: Floats = (shares * candidates.take(range(count), axis=0, mode="clip")).sum(axis=0)
+    shares = _stack_shares(guards, np.float32).T
+    candidates = candidates.take(range(len(shares)), axis=0, mode="clip")
+    forecasts: Floats = (shares * candidates).sum(axis=0)
     return forecasts
 
 
@@ -171,25 +170,36 @@ def fit_branch_trusts(
     values = np.clip([*errors, *branch_errors], -_ERROR_LIMIT, _ERROR_LIMIT, dtype=np.float64)
     used_errors = values[-2] + correction_share * (values[-1] - values[-2])
 
-    def fit_trusts(guard: Guard, guard_ages: _Matrix, half_life: float) -> Guard:
-        weights, short_term = np.exp2(-guard_ages / half_life), guard.short_term
-        own_errors = np.array(guard.shares) @ values[: len(guard.shares)]
-        return replace(
-            guard,
-            short_term=short_term and fit_trusts(short_term, guard_ages, SHORT_HALF_LIFE_ROW_COUNT),
-            branch_trust=_compute_trust(weights, used_errors, own_errors),
-            correction_trust=_compute_trust(weights, values[-1], values[-2]),
-            correction_share=correction_share,
-        )
+    def fit_trusts(guards: Sequence[Guard], weights: _Matrix) -> list[Guard]:
+        shares = _stack_shares(guards, np.float64)
+        branch_trusts = _compute_trusts(weights, used_errors, shares @ values[: shares.shape[1]])
+        correction_trusts = _compute_trusts(weights, values[-1], values[-2])
+        return [
+            Guard(each.shares, each.short_term, trust, other, correction_share, each.valid_range)
+            for each, trust, other in zip(guards, branch_trusts, correction_trusts, strict=True)
+        ]
 
-    return [fit_trusts(*pair, HALF_LIFE_ROW_COUNT) for pair in zip(guards, ages, strict=True)]
+    results = fit_trusts(guards, np.exp2(-ages / HALF_LIFE_ROW_COUNT))
+    short_terms = {i: guard.short_term for i, guard in enumerate(guards) if guard.short_term}
+    if indices := list(short_terms):
+        weights = np.exp2(-ages[indices] / SHORT_HALF_LIFE_ROW_COUNT)
+        for index, guard in zip(indices, fit_trusts([*short_terms.values()], weights), strict=True):
+            results[index] = replace(results[index], short_term=guard)
+    return results
 
 
-def _compute_trust(weights: _Matrix, errors: _Matrix, base_errors: _Matrix) -> float:
-    """Return 1, or less if a forecast with `errors` would harm the one with `base_errors`."""
-    trust = _compute_share_factors(weights, (errors + base_errors) / 2, base_errors)
-    ratio = (weights @ np.square(errors) + 1e-30) / (weights @ np.square(base_errors) + 1e-30)
-    return float(trust / max(float(ratio) / BRANCH_TOLERANCE, 1) ** 2)
+def _stack_shares(guards: Sequence[Guard], dtype: type[np.floating]) -> NDArray[np.floating]:
+    """Return `shares[guard, candidate]`, with 0 for a candidate that a guard lacks."""
+    rows = [guard.shares for guard in guards]
+    count = max(map(len, rows))
+    return np.array([row + (0.0,) * (count - len(row)) for row in rows], dtype)
+
+
+def _compute_trusts(weights: _Matrix, errors: _Matrix, base_errors: _Matrix) -> list[float]:
+    """Return for each row of `weights` 1, or less if `errors` would harm `base_errors`."""
+    trusts = _compute_share_factors(weights, (errors + base_errors) / 2, base_errors)
+    sums, base_sums = (np.vecdot(weights, np.square(x)) + 1e-30 for x in (errors, base_errors))
+    return list((trusts / np.maximum(sums / base_sums / BRANCH_TOLERANCE, 1) ** 2).tolist())
 
 
 def _compute_share_factors(weights: _Matrix, errors: _Matrix, other_errors: _Matrix) -> _Matrix:

@@ -81,21 +81,22 @@ class Schedule:
         Its probability is the share of periods in which it ran at this time, since its first run.
         The prior is how often the device's rises to this load recurred, at any time.
         """
-        rows = origin_rows + self._first_index
-        means = np.add.accumulate(np.fmax(np.abs(target), 0), dtype=np.float64)[rows] / (rows + 1)
-        due_runs = np.full((len(rows), 2), np.nan)
+        all_rows = origin_rows + self._first_index
+        sums = np.add.accumulate(np.fmax(np.abs(target), 0), dtype=np.float64)
+        means, due_runs = sums[all_rows] / (all_rows + 1), np.full((len(all_rows), 2), np.nan)
         for (period, weights), shift in product(_LAG_WEIGHTS.items(), self._shifts):
             lags = self._lags + shift * (period < _DAY_LAGS)
-            recent = _gather_values(
-                target, rows, lags[period - 1 :: period][:recent_count], lead, lead
-            )
+            recent_lags = lags[period - 1 :: period][:recent_count]
+            recent = _gather_values(target, all_rows, recent_lags, lead, lead)
             recent[np.isnan(recent)] = 0
             recent.sort()
             loads = recent[:, -2]
-            is_job = (loads - means) / _RISE_FACTOR > np.abs(target[rows])
+            is_job = (loads - means) / _RISE_FACTOR > np.abs(target[all_rows])
             is_rare = loads > RARE_FACTOR * means
-            if not (is_job | is_rare).any():
+            if len(candidates := np.flatnonzero(is_job | is_rare)) == 0:
                 continue
+            rows, recent, loads = all_rows[candidates], recent[candidates], loads[candidates]
+            is_job, is_rare = is_job[candidates], is_rare[candidates]
             origins, outcomes = _gather_steps(target, rows, lags, lead)
             thresholds = loads[:, None] / _RISE_FACTOR
             # A job that has already started says nothing about one that has not.
@@ -117,7 +118,8 @@ class Schedule:
                 trial_count = trials[index, :first_run].sum() + _PRIOR_TRIAL_COUNT
                 if run_count >= minimum_probability * trial_count:
                     run_loads = recent[index][recent[index] >= threshold]
-                    due_runs[index] = np.fmax(due_runs[index], run_loads[[0, -1]])
+                    due_run = due_runs[candidates[index]]
+                    np.fmax(due_run, run_loads[[0, -1]], out=due_run)
         return due_runs
 
 

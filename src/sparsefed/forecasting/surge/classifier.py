@@ -25,6 +25,7 @@ _LOGIT_TOLERANCE = 0.5
 _EVENT_ROW_COUNT = 3.0
 """The correlated rows of one surge. The log loss divided by this is that of independent events."""
 _TOLERATED_LOG_LOSS = 30.0  # In total, so that a few surprising rows do not discard the network.
+_MAXIMUM_KEPT_INPUT_COUNT = 150  # The Hessians of all folds then take at most 450 kB.
 _BATCH_SIZE = 192  # Bounds the memory of temporary arrays.
 
 
@@ -79,30 +80,41 @@ def fit_classifier(network: SurgeNetwork | None, examples: Examples) -> SurgeCla
             gradient = inputs @ (probabilities - examples.is_onset[part])
             yield np.column_stack([weighted @ weighted.T, gradient])
 
+    penalties = CORRECTION_PENALTIES if network else LOCAL_PENALTIES
+    keeps_derivatives = len(means) <= _MAXIMUM_KEPT_INPUT_COUNT
+    zeros = np.zeros(len(means), np.float32)
+    first_derivatives = reduce(np.add, generate_derivatives(zeros))
+
     def fit_penalty(penalty: float) -> tuple[float, Floats]:
         """Return an estimate of the log loss on new rows, and the coefficients of each fold."""
-        coefficients = np.zeros(len(means), np.float32)
+        coefficients = zeros.copy()
         ridge = penalty * np.eye(len(means), dtype=np.float32)
 
         def solve_step(derivatives: Floats) -> Floats:
             gradient = derivatives[:, -1] + penalty * coefficients
             return np.linalg.solve(derivatives[:, :-1] + ridge, -gradient).astype(np.float32)
 
-        for _ in range(_MAXIMUM_ITERATION_COUNT):
-            step = solve_step(reduce(np.add, generate_derivatives(coefficients)))
+        for iteration in range(_MAXIMUM_ITERATION_COUNT):
+            step = solve_step(
+                reduce(np.add, generate_derivatives(coefficients))
+                if iteration
+                else first_derivatives
+            )
             change = max(float(np.abs(step @ inputs).max(initial=0)) for inputs, _ in designs)
             coefficients += step * (_MAXIMUM_LOGIT_STEP / max(change, _MAXIMUM_LOGIT_STEP))
             if change < _LOGIT_TOLERANCE:
                 break
         # One Newton step from the fit to all rows approximates the fit without a fold.
-        total = reduce(np.add, generate_derivatives(coefficients))
-        steps = np.array([solve_step(total - part) for part in generate_derivatives(coefficients)])
+        parts = list(generate_derivatives(coefficients)) if keeps_derivatives else []
+        total = reduce(np.add, parts or generate_derivatives(coefficients))
+        steps = np.array(
+            [solve_step(total - x) for x in parts or generate_derivatives(coefficients)]
+        )
         logits = np.hstack([coefficients @ inputs + offsets for inputs, offsets in designs])
         parameter_count = np.trace(np.linalg.solve(total[:, :-1] + ridge, total[:, :-1]))
         loss = _compute_log_loss(logits, is_onset) / _EVENT_ROW_COUNT + parameter_count
         return loss, coefficients + steps
 
-    penalties = CORRECTION_PENALTIES if network else LOCAL_PENALTIES
     losses, fits = zip(*map(fit_penalty, penalties), strict=True)
     akaike_weights = np.exp(np.subtract(min(losses), losses), dtype=np.float32)
     coefficients = np.average(fits, axis=0, weights=akaike_weights)

@@ -26,6 +26,7 @@ EXCESS_HALF_LIFE_DAYS = 5.0
 _REPLAY_ROW_COUNT = 2016
 _SORT_INTERVAL_ROW_COUNT = 24
 _SORTS_PER_HISTORY = 48
+_NEIGHBOR_OFFSETS = np.array([[-1], [0]])
 _FEEDBACK_LIMIT = math.log(3)
 """A burst of false alarms must not silence the next days, nor a quiet period flood them. A factor
 of 2 no longer holds the rate on real traffic. See journal/surge-flag.md."""
@@ -127,15 +128,19 @@ class SurgeFlagger:
             _MINIMUM_LOGIT if self.classifier.onset_rate else _MINIMUM_LOGIT_WITHOUT_ONSETS
         )
         tail_shares[logits[start:] < minimum_logit] = np.inf
-        flags = self._flags = np.append(self._flags[:start], np.zeros(len(tail_shares), np.bool_))
-        for index, tail_share in enumerate(tail_shares.tolist(), start):
-            if (index - start) % self._sort_interval == 0:
-                self._log_factors[index] = log_factor
-            is_counted = index >= horizon and is_quiet[index - horizon]  # A gap earns no budget.
-            excess = bool(flags[index - horizon]) - row_budget if is_counted else 0.0
+        # From `horizon` rows before `start` on. Lists are several times faster in this loop.
+        padding, known_row = [False] * max(horizon - start, 0), max(start - horizon, 0)
+        flags = padding + self._flags[known_row:start].tolist()
+        is_counted = padding + is_quiet[known_row : len(logits)].tolist()  # A gap earns no budget.
+        for index, tail_share in enumerate(tail_shares.tolist()):
+            if index % self._sort_interval == 0:
+                self._log_factors[start + index] = log_factor
+            excess = flags[index] - row_budget if is_counted[index] else 0.0
             log_factor = decay * log_factor - gain * excess
-            log_factor = min(max(log_factor, -_FEEDBACK_LIMIT), _FEEDBACK_LIMIT)
-            flags[index] = tail_share < row_budget * math.exp(log_factor)
+            if abs(log_factor) > _FEEDBACK_LIMIT:
+                log_factor = math.copysign(_FEEDBACK_LIMIT, log_factor)
+            flags.append(tail_share < row_budget * math.exp(log_factor))
+        self._flags = np.append(self._flags[:start], np.array(flags[horizon:], np.bool_))
 
 
 def flag_surges(
@@ -156,17 +161,23 @@ def _estimate_tail_shares(
     logits: Floats, is_quiet: Mask, start: int, interval: int, series: Series
 ) -> Floats:
     """Return the share of the known quiet rows that exceed each logit from the index `start`."""
-    shares = np.full(len(logits), np.inf, np.float32)
-    for index in range(start, len(logits), interval):
-        known_count = max(index - series.horizon_steps + 1, 0)
-        known = slice(max(known_count - EXAMPLE_ROW_COUNT, 0), known_count)
-        past = np.sort(logits[known][is_quiet[known]])
-        if len(past):
-            block = slice(index, index + interval)
-            ranks = np.interp(logits[block], past, np.arange(len(past), 0, -1))
-            # A budget below one of the past rows needs the tail beyond their maximum.
-            ranks *= np.exp(np.minimum(past[-1] - logits[block], 0) / _TAIL_SCALE)
-            day_count = len(past) / series.rows_per_day
-            ranks *= np.interp(day_count, [0, _SHORT_HISTORY_DAYS], [_SHORT_HISTORY_FACTOR, 1])
-            shares[block] = ranks / (len(past) + 1)
-    return shares[start:]
+    quiet_indices, values = np.flatnonzero(is_quiet[: len(logits)]), logits[start:]
+    quiet_logits, offsets = logits[quiet_indices], np.arange(0, len(values), interval)
+    stops = offsets + start - series.horizon_steps + 1
+    bounds = quiet_indices.searchsorted([stops - EXAMPLE_ROW_COUNT, stops])
+    # For each value: the number of past logits up to it, and the nearest one on each side.
+    lower_counts, neighbors = np.zeros(len(values), np.intp), np.zeros((2, len(values)))
+    for offset, first, stop in zip(offsets.tolist(), *bounds.tolist(), strict=True):
+        if first < stop:
+            past, block = np.sort(quiet_logits[first:stop]), slice(offset, offset + interval)
+            lower_counts[block] = indices = past.searchsorted(values[block], "right")
+            neighbors[:, block] = past.take(indices + _NEIGHBOR_OFFSETS, mode="clip")
+    counts = (bounds[1] - bounds[0]).repeat(interval)[: len(values)]
+    lower, upper = neighbors
+    fractions = np.divide(values - lower, upper - lower, np.zeros_like(lower), where=upper > lower)
+    ranks = counts + 1 - np.maximum(lower_counts, 1) - fractions
+    # A budget below one of the past rows needs the tail beyond their maximum.
+    ranks *= np.exp(np.minimum(upper - values, 0) / _TAIL_SCALE)
+    day_counts = counts / series.rows_per_day
+    ranks *= np.interp(day_counts, [0, _SHORT_HISTORY_DAYS], [_SHORT_HISTORY_FACTOR, 1])
+    return np.where(counts > 0, ranks / (counts + 1), np.inf).astype(np.float32)
