@@ -38,7 +38,7 @@ ACTIVITIES = [
     ("training", TimedTrainer, "train"),
     ("compression", Agent, "train"),
     ("reports", Reporter, "add_reports"),
-    ("evaluation", Shard, "_evaluate"),
+    ("evaluation", Shard, "_evaluate"),  # Only the shard's part. Another process scores.
     ("history", HistoryWriter, "record_production"),
     ("history", HistoryWriter, "record_activation"),
     ("history", HistoryWriter, "record_request"),

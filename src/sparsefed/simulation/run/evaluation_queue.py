@@ -92,6 +92,7 @@ class _EvaluatorProcess:
         self._unfinished: deque[tuple[Future[Any], int]] = deque()
         self._queued_bytes = 0
         threading.Thread(target=self._forward_calls, name="evaluations", daemon=True).start()
+        self.submit_call(methodcaller("configure_process"), 0)
 
     def submit_call(self, call: methodcaller, byte_count: int) -> None:
         """Raise the error of any earlier call."""

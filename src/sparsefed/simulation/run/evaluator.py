@@ -1,5 +1,6 @@
 """Scores the models of one shard's evaluated devices."""
 
+import os
 from operator import methodcaller
 from pathlib import Path
 from typing import Any
@@ -8,6 +9,8 @@ from sparsefed.process.allocator import retain_freed_memory
 from sparsefed.simulation.devices.evaluated_device import EvaluatedDevice, ModelState
 from sparsefed.simulation.evaluation.device_evaluation import DevicePredictor
 from sparsefed.simulation.evaluation.quality import QualityRecorder, QualitySums
+
+_NICENESS = 5  # Rounds are serial, so they come first. A higher value starves on a busy host.
 
 
 class Evaluator:
@@ -18,8 +21,11 @@ class Evaluator:
 
     def __call__(self, call: methodcaller) -> Any:
         """Answer a request of a `WorkerPool`."""
-        retain_freed_memory()
         return call(self)
+
+    def configure_process(self) -> None:
+        retain_freed_memory()
+        os.nice(_NICENESS)
 
     def add_device(self, device: EvaluatedDevice) -> None:
         self._devices[device.device_id] = device

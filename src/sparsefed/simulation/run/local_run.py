@@ -23,7 +23,8 @@ from sparsefed.simulation.run.shard_pool import ShardPool
 from sparsefed.simulation.scenario.definition import Scenario
 from sparsefed.simulation.scenario.setup import RunSetup, create_setup
 
-_MINIMUM_DEVICES_PER_PROCESS = 25
+_MINIMUM_DEVICES_PER_PROCESS = 12
+_DEVICES_PER_BUSY_SHARD = 25
 _MINIMUM_PARAMETERS_PER_PROCESS = 2_000_000
 _SHARDS_PER_GATEWAY = 3
 
@@ -101,7 +102,7 @@ def _choose_shard_count(scenario: Scenario, options: RunOptions) -> int:
 
 def _choose_gateway_count(scenario: Scenario, shard_count: int) -> int:
     """Return the count for each node. The shards of a small fleet send few requests."""
-    busy_count = min(shard_count, scenario.fleet.device_count // _MINIMUM_DEVICES_PER_PROCESS)
+    busy_count = min(shard_count, scenario.fleet.device_count // _DEVICES_PER_BUSY_SHARD)
     return max(busy_count // (_SHARDS_PER_GATEWAY * scenario.cluster.node_count), 1)
 
 
