@@ -7,7 +7,8 @@ EMULATED_PYTHONS := .venv/emulated/arm64/python .venv/emulated/armhf/python
 # The tests start thousands of interpreters, and each would compile the source again.
 unexport PYTHONDONTWRITEBYTECODE
 
-PYTEST := $(BIN)/pytest --numprocesses "$$(nproc)" --maxprocesses 16 --dist worksteal
+TEST_WORKER_COUNT ?= 16
+PYTEST := $(BIN)/pytest --numprocesses "$$(nproc)" --maxprocesses $(TEST_WORKER_COUNT) --dist worksteal
 
 .PHONY: install install-development demo lint test test-suite test-quick test-lowest-versions \
 	test-virtual-radios lock
