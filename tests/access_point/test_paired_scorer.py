@@ -48,7 +48,7 @@ def test_only_new_rows_count_and_each_once():
 def test_equal_weights_have_equal_scores():
     sums = Device().score_rows(90, NOISY, NOISY)
     assert sums.squared_error == sums.candidate_squared_error > 0
-    assert sums[3:] == (0, 0, 0, 0)
+    assert sums[3:7] == (0, 0, 0, 0)
 
 
 def test_exchanging_the_weights_exchanges_the_sums():
@@ -58,7 +58,7 @@ def test_exchanging_the_weights_exchanges_the_sums():
     assert sums.candidate_squared_error > 1.1 * sums.squared_error
     assert any(sums[3:5])
     assert any(sums[5:])
-    assert other == tuple(sums[index] for index in (0, 2, 1, 4, 3, 6, 5))
+    assert other == tuple(sums[index] for index in (0, 2, 1, 4, 3, 6, 5, 7))
 
 
 @pytest.mark.parametrize(("first_count", "step"), [(0, 500), (2_000, -500)])

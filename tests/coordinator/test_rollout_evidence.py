@@ -2,12 +2,10 @@
 
 import numpy as np
 import pytest
-from scipy import stats
 
 from sparsefed.coordinator.devices.records import ServingReport
 from sparsefed.coordinator.rollouts.evidence import (
     Pair,
-    compute_t_quantile,
     describe_harm,
     evaluate_pairs,
 )
@@ -84,7 +82,18 @@ def test_small_losses_do_not_add_up():
     assert describe_harm(evaluate(pairs, loss_percent=0.6)) == "0.3% more error"
 
 
-@pytest.mark.parametrize("freedom", [4, 10, 100, 4000])
-@pytest.mark.parametrize("tail", [0.025, 1e-3, 1e-7])
-def test_t_quantile_is_close_and_never_much_too_small(freedom, tail):
-    assert 0.98 < compute_t_quantile(tail, freedom) / stats.t.isf(tail, freedom) < 1.25
+def create_night_pairs(idle_percent, busy_percent):
+    """One device in 20 has its usual errors, and the others have a 256th of theirs."""
+    reports = [
+        ServingReport(
+            1, 1, 24, busy_percent if i % 20 == 0 else idle_percent, 0, 0, 8 * (i % 20 == 0)
+        )
+        for i in range(DEVICE_COUNT)
+    ]
+    return [Pair(str(i % 61), TIERS[i % 3], report) for i, report in enumerate(reports)]
+
+
+def test_idle_devices_neither_hide_a_harm_nor_cause_an_abort():
+    assert "more error" in describe_harm(evaluate(create_night_pairs(85, 130)))
+    evidence = evaluate(create_night_pairs(130, 100))
+    assert (describe_harm(evidence), evidence.is_quiet) == (None, True)

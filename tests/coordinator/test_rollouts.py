@@ -72,7 +72,7 @@ async def test_gate_withholds_a_version_that_harms_one_tier_and_promotes_a_later
     for device in harness.devices[1::2]:
         device.error_percent = 120
     record = await run_until(harness, lambda record: record.aborted_count)
-    assert record.history[-1].cause == "18.2% more error in the 512 MB tier"
+    assert record.history[-1].cause == "18.0% more error in the 512 MB tier"
     assert {device.serving_version for device in harness.devices} == {record.serving_version}
 
     for device in harness.devices:
@@ -106,6 +106,20 @@ async def test_gate_opens_if_no_comparison_arrives(harness):
         device.error_percent = None
     record = await run_until(harness, lambda record: record.history)
     assert (record.history[-1].outcome, record.serving_version) == (Outcome.CANCELLED, None)
+
+
+async def test_quiet_rows_promote_only_at_the_timeout_and_never_a_suspect_candidate(harness):
+    await changes.set_gate(harness.context, "on")
+    for device in harness.devices:
+        device.error_level = 4
+    record = await run_until(harness, lambda record: record.history)
+    assert record.history[-1].cause == "no harm has shown until the timeout"
+
+    for device in harness.devices:
+        device.error_level, device.error_percent = 8, (112, 110, 94)[device.number % 3]
+    record = await run_until(harness, lambda record: len(record.history) == 2)
+    assert record.history[-1].cause == "probably 4.9% more error"
+    assert record.serving_version == record.history[0].rollout.candidate_version
 
 
 async def test_outage_of_the_cluster_is_no_timeout(harness):

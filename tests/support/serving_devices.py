@@ -9,7 +9,7 @@ from sparsefed.coordinator.leader.rounds import advance_round
 from sparsefed.coordinator.rollouts.leader import advance_rollouts
 from sparsefed.model.weights import compute_shell_checksum
 from sparsefed.protocol.messages import ShellProgress
-from sparsefed.protocol.serving import Comparison
+from sparsefed.protocol.serving import USUAL_ERROR_LEVEL, Comparison
 from sparsefed.version import VERSION_CODE
 from tests.support.coordinator_harness import ROUND_SECONDS, ScriptedDevice
 
@@ -19,6 +19,7 @@ class ServingDevice(ScriptedDevice):
         super().__init__(harness, number, tier)
         self.copies = [{} for _ in self.shells]
         self.assignment = None
+        self.error_level = USUAL_ERROR_LEVEL
         self.error_percent = 100
         """What it reports for any candidate. None: it sends no comparison."""
         self.fields = {"agent_version": VERSION_CODE, "error_percent": 90}
@@ -44,7 +45,9 @@ class ServingDevice(ScriptedDevice):
         )
         if assignment and assignment.scores_candidate and self.error_percent:
             versions = assignment.version, assignment.candidate_version
-            fields["comparison"] = Comparison(*versions, 12, self.error_percent)
+            fields["comparison"] = Comparison(
+                *versions, 12, self.error_percent, error_level=self.error_level
+            )
         answer = await super().request(**fields | changes)
         self.assignment = answer.reply.serving
         for copies in self.copies:

@@ -15,6 +15,7 @@ import numpy as np
 
 from sparsefed.coordinator.devices.records import ServingReport
 from sparsefed.coordinator.rollouts.evidence import Pair, describe_harm, evaluate_pairs
+from sparsefed.device.serving.comparison import compute_error_level
 from sparsefed.model.weights import compute_weights
 from sparsefed.protocol.tiers import get_shell_count
 from sparsefed.simulation.devices.built_in_model import BuiltInModel
@@ -47,7 +48,7 @@ def list_reports(
         sums = scorer.score_pair(*loaders, shell_count)
         percent = round(100 * (sums.candidate_squared_error / sums.squared_error) ** 0.5)
         counts = sums[3] - sums[4], sums[5] - sums[6]
-        report = ServingReport(0, 1, sums.row_count, percent, *counts)
+        report = ServingReport(0, 1, sums.row_count, percent, *counts, compute_error_level(sums))
         reports.append((row_count - start, Pair(profile.site, profile.tier, report)))
     return reports
 
@@ -78,10 +79,11 @@ def main() -> None:
             cause = cause or describe_harm(evidence)
         abort_count += cause is not None
         error = evidence.estimates[0]
-        is_accepted = all(estimate.is_acceptable for estimate in evidence.estimates)
+        verdict = "accepted" if all(e.is_acceptable for e in evidence.estimates) else "undecided"
+        verdict = "suspect" if any(e.is_suspect for e in evidence.estimates) else verdict
         print(
             f"seed {seed}: error {error.mean:+.2f}% ({error.lower:+.2f} to {error.upper:+.2f}), "
-            f"{cause or ('accepted' if is_accepted else 'undecided')}",
+            f"{cause or verdict}{', quiet' * evidence.is_quiet}",
             flush=True,
         )
     print(f"{abort_count} aborts")

@@ -119,7 +119,16 @@ class PairedScorer:
             congested_counts = _count_changes(*(is_congested & ~is_wide for is_wide in widths))
         alarm_counts = _count_changes(*(is_quiet & is_warned for is_warned in warnings))
         counts = *congested_counts, *alarm_counts
-        return PairedSums(len(origins), squared_errors[0], squared_errors[1], *counts)
+        usual_error = len(origins) * _compute_persistence_error(target, steps, scale)
+        return PairedSums(len(origins), squared_errors[0], squared_errors[1], *counts, usual_error)
+
+
+def _compute_persistence_error(target: Values, horizon_steps: int, scale: float) -> float:
+    """Return the mean squared change of the scaled target over the horizon."""
+    loads = apply_log_scale(target, scale)
+    changes = loads[horizon_steps:] - loads[:-horizon_steps]
+    changes = changes[np.isfinite(changes)]
+    return float(changes @ changes) / max(len(changes), 1)
 
 
 def _assume_policy(target: Values) -> WidthPolicy:

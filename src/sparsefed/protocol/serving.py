@@ -10,6 +10,8 @@ from dataclasses import dataclass
 SERVING_VERSION_CODE = 400
 """The first `CheckIn.agent_version` that follows assignments."""
 MINIMUM_COMPARED_ROW_COUNT = 6
+USUAL_ERROR_LEVEL = 8
+MAXIMUM_ERROR_LEVEL = 13
 
 
 @dataclass(frozen=True, slots=True)
@@ -39,3 +41,5 @@ class Comparison:
     """Congested rows that only `version` has left uncovered."""
     added_false_alarms: int = 0
     removed_false_alarms: int = 0
+    error_level: int = USUAL_ERROR_LEVEL
+    """Each level doubles the versions' mean squared error, relative to the device's usual one."""

@@ -16,6 +16,7 @@ from sparsefed.coordinator.devices.summary_row import FORMAT_VERSION, SUMMARY_BY
 from sparsefed.coordinator.state.records import Record
 from sparsefed.protocol.credentials import compute_location_digest
 from sparsefed.protocol.messages import DEFAULT_MODEL_ID, Part, Reason, Verdict
+from sparsefed.protocol.serving import USUAL_ERROR_LEVEL
 
 
 class Enrollment(Record, frozen=True, gc=False):
@@ -176,6 +177,7 @@ class ServingReport(Record, frozen=True, gc=False):
     added_congested_rows: int = 0
     """Net of the removed ones, like `added_false_alarms`."""
     added_false_alarms: int = 0
+    error_level: int = USUAL_ERROR_LEVEL
 
 
 class SurgeReport(Record, frozen=True, gc=False):

@@ -10,6 +10,7 @@ from sparsefed.coordinator.devices.records import Enrollment, ServingReport
 from sparsefed.coordinator.rollouts.records import FLEET_PIN, Rollouts
 from sparsefed.protocol.messages import MAXIMUM_ERROR_PERCENT, CheckIn
 from sparsefed.protocol.serving import (
+    MAXIMUM_ERROR_LEVEL,
     MINIMUM_COMPARED_ROW_COUNT,
     SERVING_VERSION_CODE,
     ServingAssignment,
@@ -92,6 +93,7 @@ def update_serving_report(
             min(comparison.error_percent, MAXIMUM_ERROR_PERCENT),
             comparison.added_congested_rows - comparison.removed_congested_rows,
             comparison.added_false_alarms - comparison.removed_false_alarms,
+            min(comparison.error_level, MAXIMUM_ERROR_LEVEL),
         )
     is_current = report is not None and report.rollout_number == rollout.number
     return replace(report, version=version) if report and is_current else ServingReport(version)

@@ -13,6 +13,7 @@ from sparsefed.coordinator.rollouts.assignment import choose_sample_stride, find
 from sparsefed.coordinator.rollouts.evidence import (
     MINIMUM_REPORT_COUNT,
     Pair,
+    describe_estimate,
     describe_harm,
     evaluate_pairs,
 )
@@ -32,7 +33,7 @@ _LOOKS_PER_STEP = 8
 _MAXIMUM_LOOK_SECONDS = 900.0
 # Each candidate costs a device one split download and one copy on flash.
 _MINIMUM_CANDIDATE_SECONDS, _MINIMUM_CANDIDATE_PERIODS = 4.0 * SECONDS_PER_HOUR, 1.5
-_TIMEOUT_STEPS, _TIMEOUT_PERIODS = 4, 3
+_TIMEOUT_STEPS, _TIMEOUT_PERIODS = 6, 3  # 12 hours outlast a night.
 _MAXIMUM_PERIOD_SECONDS = 8.0 * SECONDS_PER_HOUR
 _INITIAL_SECONDS = 0.1 * SECONDS_PER_DAY  # In place of the fast pace, if the pace is fixed.
 _CHECK_SECONDS = 0.5 * SECONDS_PER_HOUR
@@ -157,13 +158,17 @@ def _decide_step(view: ClusterView, rollout: Rollout, sample: Sequence[DeviceRec
     timeout_seconds = max(_TIMEOUT_STEPS * rollout.step_seconds, report_seconds)
     has_timed_out = rollout.elapsed_seconds >= timeout_seconds
     is_proven = evidence.is_representative and all(e.is_acceptable for e in evidence.estimates)
-    has_passed = is_proven or (has_timed_out and bool(evidence.estimates))
+    is_proven &= rollout.step_index > 0 or not evidence.is_quiet
+    suspect = next((item for item in evidence.estimates if item.is_suspect), None)
+    has_passed = is_proven or (has_timed_out and bool(evidence.estimates) and not suspect)
     next_steps = rollout.steps[rollout.step_index + 1 :]
     if has_passed and next_steps and rollout.elapsed_seconds >= rollout.step_seconds:
         if next_steps[0] < 100:
             return transitions.advance_step(record, rollout)
         cause = "it is not worse" if is_proven else "no harm has shown until the timeout"
         return finish(Outcome.PROMOTED, cause)
+    if has_timed_out and suspect:
+        return finish(Outcome.ABORTED, f"probably {describe_estimate(suspect)}")
     if rollout.is_automatic and has_timed_out:
         record = finish(Outcome.CANCELLED, "too few devices have compared it")
         record = replace(record, comparing_count=evidence.report_count)

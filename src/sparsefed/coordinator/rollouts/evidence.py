@@ -1,21 +1,25 @@
 """Judges a candidate by the devices' paired comparisons. See journal/rollouts.md.
 
-Both versions forecast the same rows, so a holiday moves both errors and decides nothing. Devices of
-one site share their load, so sites are the independent units. Look k spends the share
-1 / (k (k + 1)) of `FALSE_ABORT_RATE`, divided among its tests, so the sum over any number of looks
-stays below that rate for a candidate that is within the margins.
+Both versions forecast the same rows, so a holiday moves both errors and decides nothing. A device's
+error ratio is weighted by the size of its errors, because an idle device's ratio is arbitrary.
+Devices of one site share their load, so sites are the independent units.
+
+Looks at cumulative reports are strongly correlated. They form stages of 1, 2, 4, ... looks, and
+stage k spends the share 1 / (k (k + 1)) of `FALSE_ABORT_RATE`.
 """
 
 import math
 from collections.abc import Iterator, Mapping, Sequence
 from statistics import NormalDist
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from sparsefed.aggregation.student_t import compute_t_quantile
 from sparsefed.coordinator.devices.records import ServingReport
 from sparsefed.coordinator.rollouts.records import Estimate, Evidence, Metric, SiteHarm
+from sparsefed.protocol.serving import USUAL_ERROR_LEVEL
 from sparsefed.protocol.tiers import TIERS
 
 FALSE_ABORT_RATE = 0.05
@@ -36,9 +40,14 @@ MARGINS = {
     Metric.FALSE_ALARMS: Margins(0.35, 0.7, 1.5),  # 0.35% of 5-minute rows is one a day.
 }
 
-_TEST_COUNT = len(Metric) * (len(TIERS) + 3)
+# Of a stage's rate. A metric has five tests: the fleet, three tiers and the sites.
+_TEST_SHARES = {Metric.ERROR: 0.14, Metric.CONGESTION: 0.03, Metric.FALSE_ALARMS: 0.03}
 _INTERVAL_TAIL = 0.025
-_MAXIMUM_EXCESS = 30.0  # A few idle or broken devices must not decide.
+# An excess counts in full from this size of the errors on, relative to the usual ones.
+_FULL_ERROR_SIZE = 0.5
+_QUIET_ERROR_SIZE = 0.25
+# A few broken devices must not decide.
+_MAXIMUM_EXCESS, _WEIGHT_QUANTILE = 50.0, 0.98
 _MINIMUM_CLUSTER_COUNT = 8  # With fewer sites, devices are the units.
 _REPRESENTATIVE_SHARE = 0.25
 _ROUNDING_VARIANCE = 1 / 12  # Of a whole percentage.
@@ -57,6 +66,20 @@ class Pair(NamedTuple):
     report: ServingReport
 
 
+class _Excesses(NamedTuple):
+    """One metric, by device. A mean weights `values` by `rows` times `sizes`."""
+
+    metric: Metric
+    values: _Values
+    rows: _Values
+    sizes: _Values
+    sites: NDArray[np.intp]
+
+    def select_devices(self, mask: NDArray[np.bool_]) -> "_Excesses":
+        arrays: list[Any] = [array[mask] for array in self[1:]]
+        return _Excesses(self.metric, *arrays)
+
+
 def evaluate_pairs(
     pairs: Sequence[Pair], expected_counts: Mapping[int, int], look_count: int, loss_percent: float
 ) -> Evidence:
@@ -65,18 +88,20 @@ def evaluate_pairs(
     if len(pairs) < MINIMUM_REPORT_COUNT:
         return Evidence(expected_count, len(pairs))
     site_names, sites = np.unique([pair.site for pair in pairs], return_inverse=True)
-    tiers = np.array([pair.tier for pair in pairs])
-    level = FALSE_ABORT_RATE / (look_count * (look_count + 1) * _TEST_COUNT)
-    estimates, site_harms = list[Estimate](), list[SiteHarm]()
-    for metric, values in _list_excesses(pairs):
-        margins = MARGINS[metric]
-        margin = max(margins.fleet - loss_percent, 0) if metric is Metric.ERROR else margins.fleet
-        estimates.append(_estimate_mean(metric, None, values, sites, margin, level))
+    tiers, stage = np.array([pair.tier for pair in pairs]), look_count.bit_length()
+    estimates, site_harms, is_quiet = list[Estimate](), list[SiteHarm](), False
+    for excesses in _list_excesses([pair.report for pair in pairs], sites):
+        margin, tier_margin, _ = MARGINS[excesses.metric]
+        level = FALSE_ABORT_RATE * _TEST_SHARES[excesses.metric] / (stage * (stage + 1))
+        if excesses.metric is Metric.ERROR:
+            margin = max(margin - loss_percent, 0)
+            is_quiet = bool(np.average(excesses.sizes, weights=excesses.rows) < _QUIET_ERROR_SIZE)
+        estimates.append(_estimate_mean(excesses, None, margin, level))
         for tier in TIERS:
-            if np.count_nonzero(rows := tiers == tier) >= MINIMUM_REPORT_COUNT:
-                arguments = values[rows], sites[rows], margins.tier, level
-                estimates.append(_estimate_mean(metric, tier, *arguments))
-        if harm := _find_site_harm(metric, values, sites, site_names.tolist(), level):
+            if np.count_nonzero(mask := tiers == tier) >= MINIMUM_REPORT_COUNT:
+                group = excesses.select_devices(mask)
+                estimates.append(_estimate_mean(group, tier, tier_margin, level))
+        if harm := _find_site_harm(excesses, site_names.tolist(), level / 2):
             site_harms.append(harm)
     is_representative = all(
         np.count_nonzero(tiers == tier) >= _REPRESENTATIVE_SHARE * count
@@ -88,6 +113,7 @@ def evaluate_pairs(
         len(pairs),
         len(site_names),
         is_representative,
+        is_quiet,
         tuple(estimates),
         tuple(site_harms),
     )
@@ -96,18 +122,16 @@ def evaluate_pairs(
 def describe_harm(evidence: Evidence) -> str | None:
     """Return the reason to abort, if there is one."""
     if estimate := next((item for item in evidence.estimates if item.is_worse), None):
-        group = "" if estimate.tier is None else f" in the {estimate.tier} MB tier"
-        return _describe_excess(estimate.metric, estimate.mean) + group
+        return describe_estimate(estimate)
     for harm in evidence.site_harms:
         group = f"at {harm.site_count} sites, such as {harm.worst_sites[0]}"
         return f"{_describe_excess(harm.metric, harm.mean)} {group}"
     return None
 
 
-def compute_t_quantile(tail: float, freedom: int) -> float:
-    """Return the upper quantile of Student's t by Wallace's approximation. `freedom` is from 4."""
-    z = -NormalDist().inv_cdf(tail) * (8 * freedom + 3) / (8 * freedom + 1)
-    return math.sqrt(freedom * math.expm1(z * z / freedom))
+def describe_estimate(estimate: Estimate) -> str:
+    group = "" if estimate.tier is None else f" in the {estimate.tier} MB tier"
+    return _describe_excess(estimate.metric, estimate.mean) + group
 
 
 def _describe_excess(metric: Metric, mean: float) -> str:
@@ -118,57 +142,91 @@ def _describe_excess(metric: Metric, mean: float) -> str:
     }[metric]
 
 
-def _list_excesses(pairs: Sequence[Pair]) -> Iterator[tuple[Metric, _Values]]:
-    reports = [pair.report for pair in pairs]
-    # A ratio of two equal errors has a mean above 1, but its logarithm has the mean 0.
-    errors = [math.log(max(report.error_percent, 1) / 100) for report in reports]
-    congestion = [report.added_congested_rows / report.row_count for report in reports]
-    false_alarms = [report.added_false_alarms / report.row_count for report in reports]
-    for metric, shares in zip(Metric, (errors, congestion, false_alarms), strict=True):
-        yield metric, np.clip(100 * np.array(shares), -_MAXIMUM_EXCESS, _MAXIMUM_EXCESS)
+def _list_excesses(
+    reports: Sequence[ServingReport], sites: NDArray[np.intp]
+) -> Iterator[_Excesses]:
+    row_counts, percents, levels, congested_rows, false_alarms = np.array(
+        [
+            (
+                r.row_count,
+                r.error_percent,
+                r.error_level,
+                r.added_congested_rows,
+                r.added_false_alarms,
+            )
+            for r in reports
+        ],
+        np.float64,
+    ).T
+    # Much of the noise is a whole site's, so a site weighs only as the root of its size.
+    rows = _limit_weights(row_counts) / np.sqrt(np.bincount(sites)[sites])
+    sizes, squares = _limit_weights(np.exp2(levels - USUAL_ERROR_LEVEL)), np.square(percents / 100)
+    # Its weighted mean is the same function of the pooled ratio, and close to its logarithm.
+    errors = (squares - 1) / (squares + 1)
+    for metric, shares, metric_sizes in (
+        (Metric.ERROR, errors, sizes),
+        (Metric.CONGESTION, congested_rows / row_counts, np.ones_like(sizes)),
+        (Metric.FALSE_ALARMS, false_alarms / row_counts, np.ones_like(sizes)),
+    ):
+        values = np.clip(100 * shares, -_MAXIMUM_EXCESS, _MAXIMUM_EXCESS)
+        yield _Excesses(metric, values, rows, metric_sizes, sites)
 
 
-def _estimate_mean(
-    metric: Metric,
-    tier: int | None,
-    values: _Values,
-    sites: NDArray[np.intp],
-    margin: float,
-    level: float,
-) -> Estimate:
-    count, mean = len(values), float(values.mean())
-    residuals = values - mean
-    variance, freedom = float(residuals @ residuals) / (count * (count - 1)), count - 1
-    if np.count_nonzero(sizes := np.bincount(sites)) >= _MINIMUM_CLUSTER_COUNT:
-        # The jackknife over sites, and the number of equal sites that uneven ones amount to.
-        shifts = np.bincount(sites, residuals) / (count - sizes)
-        variance = max(variance, float(shifts @ shifts))
-        freedom = max(round(count**2 / float(sizes @ sizes)), MINIMUM_REPORT_COUNT) - 1
-    error = math.sqrt(variance + (metric is Metric.ERROR) * _ROUNDING_VARIANCE / count)
+def _limit_weights(weights: _Values) -> _Values:
+    return np.minimum(weights, np.quantile(weights, _WEIGHT_QUANTILE, method="lower"))
+
+
+def _estimate_mean(excesses: _Excesses, tier: int | None, margin: float, level: float) -> Estimate:
+    metric, values, rows, sizes, sites = excesses
+    total = float(rows @ sizes)
+    weights, scale = rows * sizes / total, min(total / rows.sum() / _FULL_ERROR_SIZE, 1.0)
+    mean, devices = float(weights @ values), np.arange(len(values))
+    variance, freedom = _compute_variance(values - mean, weights, devices)
+    if len(np.unique(sites)) >= _MINIMUM_CLUSTER_COUNT:
+        site_variance, freedom = _compute_variance(values - mean, weights, sites)
+        variance = max(variance, site_variance)
+    variance += (metric is Metric.ERROR) * _ROUNDING_VARIANCE * float(weights @ weights)
+    mean, error = float(scale * mean), float(scale * math.sqrt(variance))
     radius = compute_t_quantile(_INTERVAL_TAIL, freedom) * error
-    is_worse = mean - compute_t_quantile(level, freedom) * error > margin
     # Congestion and false alarms are too rare to be proven equal. They must only not be suspect.
-    is_acceptable = mean - radius <= margin
-    if metric is Metric.ERROR:
-        is_acceptable &= mean + radius < margin + MARGINS[metric][tier is not None]
+    is_precise = metric is not Metric.ERROR or mean + radius < 2 * MARGINS[metric][bool(tier)]
     return Estimate(
-        metric, tier, count, mean, mean - radius, mean + radius, is_worse, is_acceptable
+        metric,
+        tier,
+        len(values),
+        mean,
+        mean - radius,
+        mean + radius,
+        is_worse=mean - compute_t_quantile(level, freedom) * error > margin,
+        is_suspect=mean - radius > margin or (not is_precise and mean > 2 * margin + error),
+        is_precise=is_precise,
     )
 
 
-def _find_site_harm(
-    metric: Metric, values: _Values, sites: NDArray[np.intp], names: Sequence[str], level: float
-) -> SiteHarm | None:
+def _compute_variance(
+    residuals: _Values, weights: _Values, units: NDArray[np.intp]
+) -> tuple[float, float]:
+    """Return the jackknife variance of the mean over `units`, and its degrees of freedom."""
+    shares = np.bincount(units, weights)
+    shifts = np.bincount(units, weights * residuals) / (1 - shares)
+    return float(shifts @ shifts), max(1 / float(shares @ shares), MINIMUM_REPORT_COUNT) - 1
+
+
+def _find_site_harm(excesses: _Excesses, names: Sequence[str], level: float) -> SiteHarm | None:
     """Find a group of harmed sites that the others' gain hides in the means.
 
     Noise is symmetric, so the sites that are as far below the median are its measure. That takes a
     dozen harmed sites. Two suffice if their error is far outside the spread of all sites.
     """
-    sizes = np.bincount(sites)
-    means = np.bincount(sites, values) / sizes
-    residuals = values - means[sites]
-    deviation = math.sqrt(float(residuals @ residuals) / max(len(values) - len(sizes), 1))
-    errors, median = deviation / np.sqrt(sizes), float(np.median(means))
+    metric, values, rows, sizes, sites = excesses
+    totals, device_count, site_count = np.bincount(sites, rows * sizes), len(values), len(names)
+    weights = rows * sizes / totals[sites]
+    means = np.bincount(sites, weights * values)
+    variance = float(np.average(np.square(values - means[sites]), weights=sizes))
+    variance *= device_count / max(device_count - site_count, 1)
+    scales = np.minimum(totals / np.bincount(sites, rows) / _FULL_ERROR_SIZE, 1)
+    means, errors = scales * means, scales * np.sqrt(variance * np.bincount(sites, weights**2))
+    median = float(np.median(means))
 
     def split_tails(limits: _Values) -> tuple[NDArray[np.intp], int]:
         better_count = np.count_nonzero(means < 2 * min(median, 0) - limits)
@@ -176,15 +234,16 @@ def _find_site_harm(
 
     worse, better_count = split_tails(MARGINS[metric].site + errors)
     total = len(worse) + better_count
-    is_harmed = sum(math.comb(total, k) for k in range(better_count + 1)) / 2**total < level
-    if not is_harmed and metric is Metric.ERROR and len(values) >= 2 * len(sizes):
+    is_harmed = len(worse) > better_count and (
+        sum(math.comb(total, k) for k in range(better_count + 1)) / 2**total < level
+    )
+    if not is_harmed and metric is Metric.ERROR and device_count >= 2 * site_count:
         spread = _MAD_TO_DEVIATION * float(np.median(np.abs(means - median)))
-        factor = -NormalDist().inv_cdf(math.sqrt(2 * level) / len(sizes))  # For any two sites.
-        worse, better_count = split_tails(
-            MARGINS[metric].site + factor * np.maximum(errors, spread)
-        )
+        factor = -NormalDist().inv_cdf(math.sqrt(2 * level) / site_count)  # For any two sites.
+        limits = MARGINS[metric].site + factor * np.maximum(errors, spread)
+        worse, better_count = split_tails(limits)
         is_harmed = len(worse) >= 2 * (better_count + 1)
-    if not is_harmed or len(worse) < _MINIMUM_HARMED_SITE_SHARE * len(sizes):
+    if not is_harmed or len(worse) < _MINIMUM_HARMED_SITE_SHARE * site_count:
         return None
     worst = worse[np.argsort(-means[worse])[:_LISTED_SITE_COUNT]]
     return SiteHarm(metric, len(worse), float(means[worse].mean()), tuple(names[i] for i in worst))

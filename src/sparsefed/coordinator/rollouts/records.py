@@ -34,7 +34,14 @@ class Estimate(msgspec.Struct, frozen=True):
     upper: float
     is_worse: bool
     """Whether it exceeds its margin at the much stricter level of repeated looks."""
-    is_acceptable: bool
+    is_suspect: bool
+    """Whether it probably exceeds its margin."""
+    is_precise: bool
+    """Whether the interval excludes a harm that matters."""
+
+    @property
+    def is_acceptable(self) -> bool:
+        return self.is_precise and not self.is_suspect
 
 
 class SiteHarm(msgspec.Struct, frozen=True):
@@ -55,6 +62,8 @@ class Evidence(msgspec.Struct, frozen=True):
     site_count: int = 0
     is_representative: bool = False
     """Whether enough devices of every tier have reported."""
+    is_quiet: bool = False
+    """Whether the rows had far smaller errors than usual, as at night, and so prove little."""
     estimates: tuple[Estimate, ...] = ()
     site_harms: tuple[SiteHarm, ...] = ()
     candidate_percent: float = 0.0

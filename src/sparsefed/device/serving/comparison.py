@@ -10,7 +10,13 @@ from numpy.typing import ArrayLike, NDArray
 
 from sparsefed.device.local_model import LocalModel
 from sparsefed.protocol.messages import MAXIMUM_ERROR_PERCENT
-from sparsefed.protocol.serving import MINIMUM_COMPARED_ROW_COUNT, Comparison, ServingAssignment
+from sparsefed.protocol.serving import (
+    MAXIMUM_ERROR_LEVEL,
+    MINIMUM_COMPARED_ROW_COUNT,
+    USUAL_ERROR_LEVEL,
+    Comparison,
+    ServingAssignment,
+)
 
 WeightsLoader = Callable[[], NDArray[np.float32]]
 """Returns a new array. The smallest tier has room for only one at a time."""
@@ -26,6 +32,8 @@ class PairedSums(NamedTuple):
     removed_congested_rows: int = 0
     added_false_alarms: int = 0
     removed_false_alarms: int = 0
+    usual_squared_error: float = 0.0
+    """That of persistence on as many rows of an average day, or 0 if it is unknown."""
 
 
 class Scorer(Protocol):
@@ -101,7 +109,23 @@ class CandidateComparison:
         percent = _compute_error_percent(sums.squared_error, sums.candidate_squared_error)
         if sums.row_count < MINIMUM_COMPARED_ROW_COUNT or percent is None:
             return None
-        return Comparison(version, candidate_version, sums.row_count, percent, *sums[3:])
+        return Comparison(
+            version,
+            candidate_version,
+            sums.row_count,
+            percent,
+            *sums[3:-1],
+            compute_error_level(sums),
+        )
+
+
+def compute_error_level(sums: PairedSums) -> int:
+    """Return `Comparison.error_level`."""
+    squared_error = (sums.squared_error + sums.candidate_squared_error) / 2
+    if not (0 < squared_error < math.inf and sums.usual_squared_error > 0):
+        return USUAL_ERROR_LEVEL
+    level = USUAL_ERROR_LEVEL + round(math.log2(squared_error / sums.usual_squared_error))
+    return min(max(level, 0), MAXIMUM_ERROR_LEVEL)
 
 
 def _compute_error_percent(squared_error: float, candidate_squared_error: float) -> int | None:

@@ -98,8 +98,10 @@ def _list_progress_fields(status: RolloutStatus, rollout: Rollout) -> Fields:
         decision = f"{status.history[-1].outcome}: {status.history[-1].cause}"
     elif rollout.step_index + 1 == len(rollout.steps):
         decision = "it stays at this step until 'sparsefed rollout promote' or 'abort'"
+    elif not evidence.is_representative:
+        decision = "none yet: too few reports"
     else:
-        decision = "none yet" if evidence.is_representative else "none yet: too few reports"
+        decision = "none yet" + evidence.is_quiet * ": the load has been too quiet to tell"
     return {
         "Rollout" if status.running else "Last rollout": f"version {rollout.candidate_version} "
         f"against {rollout.baseline_version}, since {format_time(rollout.start_time, status.time)}",
@@ -113,7 +115,8 @@ def _list_progress_fields(status: RolloutStatus, rollout: Rollout) -> Fields:
 
 def _create_estimate_row(estimate: Estimate) -> tuple[str, ...]:
     label, factor = _METRIC_LABELS[estimate.metric]
-    verdict = "not worse" if estimate.is_acceptable else "undecided"
+    verdict = "not worse" if estimate.is_precise else "undecided"
+    verdict = "probably worse" if estimate.is_suspect else verdict
     return (
         label,
         "all" if estimate.tier is None else f"{estimate.tier} MB",
