@@ -53,15 +53,18 @@ def replace_file(path, row):
     path.with_suffix(".tmp").rename(path)
 
 
-def measure_agent(command, telemetry_path, rows, version_count, replacement_commands, write_row):
+def measure_agent(
+    command, telemetry_path, rows, version_count, replacement_commands, write_row, get_head_version
+):
     """Return the agent's memory in MB after `version_count` versions of each model."""
     replacement_commands = list(replacement_commands)
     with start_process(*command, "--telemetry", telemetry_path) as agent:
-        last_version = read_line_until(agent)["model_version"] + version_count
+        last_version = get_head_version() + version_count
         for row in rows:
             time.sleep(0.4)
             write_row(telemetry_path, row)
-            if read_line_until(agent)["model_version"] < last_version:
+            read_line_until(agent)
+            if get_head_version() < last_version:
                 continue
             if replacement_commands:
                 run_command(*replacement_commands.pop())
@@ -82,6 +85,9 @@ def main():
     parser.add_argument("--version-count", type=int, default=3)
     parser.add_argument("--replacement-count", type=int, default=0, help="for each interpreter")
     parser.add_argument("--replace-file", action="store_true", help="at each row")
+    parser.add_argument(
+        "--rollout", action="store_true", help="score a shadow, with a capacity and impact counts"
+    )
     parser.add_argument("--python", nargs="+", default=[sys.executable])
     arguments = parser.parse_args()
     telemetry = create_telemetry(arguments.column_count, arguments.day_count)
@@ -89,6 +95,7 @@ def main():
     with (
         tempfile.TemporaryDirectory() as name,
         LocalCluster.create(Path(name, "cluster"), 1, create_manifest(config), SETTINGS) as cluster,
+        cluster.create_operator_client() as client,
     ):
         directory = enroll_device(cluster, Path(name, "device"), arguments.tier)
         path = write_telemetry_file(Path(name, "telemetry.csv"), telemetry)
@@ -103,9 +110,22 @@ def main():
                 for _ in range(arguments.replacement_count)
             ]
             command = python, "-m", "sparsefed", "device", directory
+            if arguments.rollout:
+                command += "--capacity", 20
+                config_option = options[1:]
+                replacements += [
+                    (*SPARSEFED, "configure", "--control-share", 0, *config_option),
+                    (*SPARSEFED, "rollout", "start", 2, "--shadow", *config_option),
+                ]
             write_row = replace_file if arguments.replace_file else append_row
             memory = measure_agent(
-                command, path, rows, arguments.version_count, replacements, write_row
+                command,
+                path,
+                rows,
+                arguments.version_count,
+                replacements,
+                write_row,
+                lambda: client.get_status().version,
             )
             print(python, memory, flush=True)
 
