@@ -27,7 +27,7 @@ RETAINED_DAY_COUNT = 366
 PARTITION_COUNT = 32
 SUMS_SHAPE = PARTITION_COUNT, len(ImpactGroup), len(ImpactSums._fields)
 
-_DEVICE_PAGE_SIZE = 512  # It occupies the event loop for about 5 ms.
+_DEVICE_PAGE_SIZE = 512  # It occupies the event loop for about 20 ms.
 _DAY_PAGE_SIZE = 128
 
 Sums = NDArray[np.float64]
@@ -71,11 +71,20 @@ class ImpactArchiver:
 
     def __init__(self, context: CoordinatorContext) -> None:
         self._context, self._checked_day = context, -1
+        self._task: asyncio.Task[None] | None = None
 
-    async def store_ended_days(self, view: ClusterView) -> None:
+    async def poll(self, view: ClusterView) -> None:
+        """Store the ended days once a day. That takes up to a second, so rounds do not wait."""
+        is_due = view.clock.day != self._checked_day
+        if self._task is None and is_due and view.control.settings.control_share is not None:
+            self._task = asyncio.create_task(self._store_ended_days(view))
+        # A simulated clock waits for the leader, and its days can pass in less time.
+        if (task := self._task) and (task.done() or view.clock.window):
+            self._task = None
+            await task
+
+    async def _store_ended_days(self, view: ClusterView) -> None:
         context, today = self._context, view.clock.day
-        if today == self._checked_day or view.control.settings.control_share is None:
-            return
         first_day = today - RETAINED_DAY_COUNT + 1
         recorded = await read_recorded_days(context, view)
         days = [day for day in sorted(recorded) if first_day <= day <= today - OPEN_DAY_COUNT]

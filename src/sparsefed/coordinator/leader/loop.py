@@ -140,7 +140,7 @@ class Leader:
             return
         if time is not None and view.clock.window and view.control.models.added:
             view = await self._drive_simulated_models(view, time)
-        await self._impact.store_ended_days(view)
+        await self._impact.poll(view)
         seconds = _ROUND_POLL_SECONDS + count_updates(publisher.segments) * _POLL_SECONDS_PER_UPDATE
         await self._clock.wait_for_time(view, watch, seconds)
 
