@@ -80,7 +80,7 @@ def test_device_reports_each_finished_day_until_a_gateway_has_it():
     assert not storage.files
     counter.receive_reply(ImpactGroup.REACTIVE, ())
     count_days(counter, 2)
-    first, second = (ImpactCounts(DAY + n, 3, 1425 + 15 * n, 50, 100, 75) for n in range(2))
+    first, second = (ImpactCounts(DAY + n, 3, 1425 + 15 * n, 50, 100, 75, 9) for n in range(2))
     counter.save_counts()
     counter = create_counter(storage)
     assert counter.list_counts() == (first, second)
@@ -102,10 +102,10 @@ def create_check_in(*counts):
 
 
 def test_repeated_check_in_counts_once():
-    check_in = create_check_in(ImpactCounts(DAY, 1, 1440, 90, 100, 7))
+    check_in = create_check_in(ImpactCounts(DAY, 1, 1440, 90, 100, 7, 3))
     report = update_impact_report(None, check_in, 1, DAY + 1)
     [entry] = report.entries
-    assert entry.sums == ImpactSums(1440, 1440, 90 * 1440, 1440, 100, 7, 1, 4_000)
+    assert entry.sums == ImpactSums(1440, 8 * 1440, 90 * 8 * 1440, 1440, 100, 7, 1, 4_000)
     assert update_impact_report(report, check_in, 1, DAY + 2) == report
 
 
@@ -113,6 +113,7 @@ def test_repeated_check_in_counts_once():
     "changes",
     [
         {"group": 9},
+        {"error_level": 2**60},
         {"minute_count": 2**60},
         {"regression_percent": 201},
         {"wide_minutes": 1500},

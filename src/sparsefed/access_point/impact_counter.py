@@ -17,7 +17,7 @@ from sparsefed.device.state.state_files import load_record, overwrite_record
 from sparsefed.device.state.storage import StateStorage
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.features import compute_target_scale
-from sparsefed.protocol.impact import MAXIMUM_REPORTED_DAY_COUNT, ImpactCounts
+from sparsefed.protocol.impact import MAXIMUM_REPORTED_DAY_COUNT, ImpactCounts, encode_error_level
 from sparsefed.protocol.messages import MAXIMUM_ERROR_PERCENT
 from sparsefed.samples.row_log import SAVE_INTERVAL_SECONDS
 from sparsefed.telemetry.measurements import Telemetry, apply_log_scale
@@ -39,6 +39,7 @@ class RowOutputs(NamedTuple):
 @dataclass(slots=True)
 class _OpenDay:
     day: int
+    row_count: int = 0
     seconds: float = 0.0
     wide_seconds: float = 0.0
     congested_seconds: float = 0.0
@@ -144,6 +145,7 @@ class ImpactCounter:
             error, regression_error = squared_errors[:, is_counted].sum(axis=1).tolist()
             sums.squared_error += error
             sums.squared_regression_error += regression_error
+            sums.row_count += int(is_counted.sum())
             sums.seconds += interval * int(is_counted.sum())
             sums.wide_seconds += interval * int(is_wide[is_counted].sum())
             sums.congested_seconds += interval * int(is_congested[is_counted].sum())
@@ -160,10 +162,11 @@ class ImpactCounter:
         return record.open_day
 
     def _round_sums(self, sums: _OpenDay) -> ImpactCounts:
-        percent = None
+        percent, level = None, 0
         if sums.squared_regression_error:
             ratio = math.sqrt(sums.squared_error / sums.squared_regression_error)
             percent = round(min(100 * ratio, MAXIMUM_ERROR_PERCENT))
+            level = encode_error_level(sums.squared_regression_error / sums.row_count)
         return ImpactCounts(
             sums.day,
             self.group,
@@ -171,6 +174,7 @@ class ImpactCounter:
             percent,
             round(sums.wide_seconds / 60) if self._width_policy else None,
             round(sums.congested_seconds / 60),
+            level,
         )
 
     def _write_record(self) -> None:

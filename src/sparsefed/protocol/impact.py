@@ -1,9 +1,13 @@
 """The daily counts from which the coordinator compares the fleet with its control groups."""
 
+import math
 from dataclasses import dataclass
 from enum import IntEnum
 
 MAXIMUM_REPORTED_DAY_COUNT = 7
+MAXIMUM_ERROR_LEVEL = 14
+
+_ERROR_UNIT = 2.0**-14
 
 
 class ImpactGroup(IntEnum):
@@ -29,3 +33,10 @@ class ImpactCounts:
     """None for a device without a capacity."""
     congested_minutes: int = 0
     """Those in which the link was narrow."""
+    error_level: int = 0
+    """From `encode_error_level`. Without this weight, idle days would decide the mean ratio."""
+
+
+def encode_error_level(mean_squared_error: float) -> int:
+    """Return the regression's squared log error as the exponent of a power of 2."""
+    return min(max(round(math.log2(mean_squared_error / _ERROR_UNIT)), 0), MAXIMUM_ERROR_LEVEL)

@@ -19,7 +19,7 @@ _TAIL_PROBABILITY = 0.025
 _RATIOS = {
     "congested_minutes": ("congested_minutes", "width_minute_count", MINUTES_PER_DAY),
     "wide_share": ("wide_minutes", "width_minute_count", 1.0),
-    "error_ratio": ("error_percent_sum", "error_minute_count", 0.01),
+    "error_ratio": ("error_percent_sum", "error_weight", 0.01),
     "daily_bytes": ("metered_bytes", "metered_day_count", 1.0),
 }
 
@@ -38,7 +38,7 @@ class Figures(msgspec.Struct, frozen=True):
     """Of a device-day, with a narrow link."""
     wide_share: Estimate | None
     error_ratio: Estimate | None
-    """The forecasts' daily error, divided by that of the device's own regression."""
+    """The forecasts' error, divided by that of the devices' own regressions."""
     daily_bytes: Estimate | None
 
 

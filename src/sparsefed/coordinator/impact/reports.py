@@ -7,7 +7,12 @@ from sparsefed.coordinator.devices.records import DeviceRecord, ImpactEntry, Imp
 from sparsefed.coordinator.impact.groups import find_group, is_sampled
 from sparsefed.coordinator.rollouts.assignment import find_pin
 from sparsefed.coordinator.state.view import ClusterView
-from sparsefed.protocol.impact import MAXIMUM_REPORTED_DAY_COUNT, ImpactCounts, ImpactGroup
+from sparsefed.protocol.impact import (
+    MAXIMUM_ERROR_LEVEL,
+    MAXIMUM_REPORTED_DAY_COUNT,
+    ImpactCounts,
+    ImpactGroup,
+)
 from sparsefed.protocol.messages import DEFAULT_MODEL_ID, MAXIMUM_ERROR_PERCENT, CheckIn
 from sparsefed.protocol.serving import SERVING_VERSION_CODE
 from sparsefed.units import MINUTES_PER_DAY
@@ -24,9 +29,10 @@ class ImpactSums(NamedTuple):
     """Each figure of a group is the ratio of two of these."""
 
     minute_count: int = 0
-    error_minute_count: int = 0
+    error_weight: int = 0
+    """Each day's minutes, times the regression's coarse squared error."""
     error_percent_sum: int = 0
-    """Each day's percentage, times its minutes."""
+    """Each day's percentage, times its weight."""
     width_minute_count: int = 0
     wide_minutes: int = 0
     congested_minutes: int = 0
@@ -93,10 +99,11 @@ def update_impact_report(
 
 def convert_counts(counts: ImpactCounts) -> ImpactSums:
     minutes, percent = counts.minute_count, counts.regression_percent
+    weight = 0 if percent is None else minutes << counts.error_level
     return ImpactSums(
         minutes,
-        0 if percent is None else minutes,
-        minutes * (percent or 0),
+        weight,
+        weight * (percent or 0),
         0 if counts.wide_minutes is None else minutes,
         counts.wide_minutes or 0,
         0 if counts.wide_minutes is None else counts.congested_minutes,
@@ -108,6 +115,7 @@ def _is_possible(counts: ImpactCounts) -> bool:
     used_minutes = (counts.wide_minutes or 0) + counts.congested_minutes - 1
     return (
         counts.group in _GROUPS
+        and counts.error_level <= MAXIMUM_ERROR_LEVEL
         and used_minutes <= counts.minute_count <= _MAXIMUM_MINUTE_COUNT
         and (counts.regression_percent or 0) <= MAXIMUM_ERROR_PERCENT
     )
