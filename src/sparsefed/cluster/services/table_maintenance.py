@@ -21,6 +21,8 @@ _SHORT_REBUILD_SECONDS = 2.0
 # minutes, and under 1% of a core.
 _SCRUB_STEP_SIZE = 1024
 _SCRUB_STEP_SECONDS = 0.5
+# Between passes. Otherwise a small table would cost as much as the largest.
+_PAUSE_SECONDS_PER_RECORD, _MAXIMUM_PAUSE_SECONDS = 0.005, 600.0
 
 _logger = structlog.get_logger()
 
@@ -64,10 +66,15 @@ async def _catch_up(log: RecordLog) -> None:
 
 async def _scrub_table(log: RecordLog) -> NoReturn:
     """`RecordLog.read` rebuilds a damaged table."""
-    start = 0
+    start, pause_seconds = 0, MINIMUM_INTERVAL_SECONDS
     while True:
-        await asyncio.sleep(_SCRUB_STEP_SECONDS if start else MINIMUM_INTERVAL_SECONDS)
+        await asyncio.sleep(_SCRUB_STEP_SECONDS if start else pause_seconds)
         numbers = range(start, start + _SCRUB_STEP_SIZE)
         with suppress(MetadataUnavailableError, OSError):
-            await log.read(methodcaller("verify_range", numbers))
+            # Damage shows at any position, so the step needs no read of the log.
+            position = log.table.get_position()
+            batch_id = position.batch_id if position else 0
+            await log.read(methodcaller("verify_range", numbers), batch_id)
             start = 0 if log.table.read_rows([numbers.stop]) == [None] else numbers.stop
+        pause_seconds = min(numbers.stop * _PAUSE_SECONDS_PER_RECORD, _MAXIMUM_PAUSE_SECONDS)
+        pause_seconds = max(pause_seconds, MINIMUM_INTERVAL_SECONDS)

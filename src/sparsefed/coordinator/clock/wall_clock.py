@@ -39,7 +39,7 @@ _MAXIMUM_RECOVERY_COUNT = 16
 _CORRECTION_UPTIME_SECONDS = 3_600.0
 # A large cohort is rarely complete, and an early seal that is this much later delays no device.
 _ROUND_POLL_SECONDS_PER_DEVICE = 1e-3
-_ROUND_POLL_SHARE = 0.01
+_ROUND_POLL_SHARE = 0.1
 # The leader wakes this long before a deadline, to merge the segments that have arrived.
 _MERGE_LEAD_SECONDS = 1.5
 
