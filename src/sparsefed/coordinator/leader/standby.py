@@ -31,6 +31,8 @@ _SEGMENT_LEAD_SECONDS = 1.5
 _FOLLOW_DELAY_SECONDS, _FOLLOW_DELAY_SHARE = 1.0, 0.125
 _SLACK_SECONDS, _SLACK_FACTOR = 0.3, 1.5
 _MAXIMUM_TIMEOUT_SECONDS = 3.0
+# The merge starts in the background after this share of a timeout, which is above the usual delay.
+_MERGE_TIMEOUT_SHARE = 2 / 3
 _FIRST_SEAL_SECONDS, _FIRST_PUBLICATION_SECONDS = 0.1, 0.5
 _DELAY_COUNT = 3
 
@@ -104,11 +106,13 @@ class Standby:
                 return
             await publisher.read_segments(head.version)
         delays = self._publication_delays if head.sealed else self._seal_delays
-        if await self._wait_for_change(deadline + delays.compute_timeout_seconds() - monotonic()):
-            delays.add_delay(monotonic() - deadline)
-            return
-        delays.add_delay(delays.compute_timeout_seconds())
-        await publisher.prepare_version(head.version, publisher.get_segments(head.version))
+        timeout_seconds = delays.compute_timeout_seconds()
+        for share in (_MERGE_TIMEOUT_SHARE, 1):
+            if await self._wait_for_change(deadline + share * timeout_seconds - monotonic()):
+                delays.add_delay(monotonic() - deadline)
+                return
+            await publisher.prepare_version(head.version, publisher.get_segments(head.version))
+        delays.add_delay(timeout_seconds)
         if not await self._finish_round(publisher, view):
             await self._wait_for_change(_POLL_SECONDS)
 
