@@ -153,6 +153,7 @@ class ReplayContact:
                 try:
                     if await self._exchange():
                         break
+                    continue  # Like an agent, it returns to the node that has answered.
                 except StatusError as error:
                     if error.status != HTTPStatus.SERVICE_UNAVAILABLE:
                         raise ConnectionError(str(error)) from None
