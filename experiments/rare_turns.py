@@ -17,6 +17,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from sparsefed import budget
 from sparsefed.budget.pace import Pace
 from sparsefed.budget.planner import create_plan
 from sparsefed.budget.settings import Settings
@@ -97,7 +98,10 @@ def compare_settled_paces(arguments: argparse.Namespace):
     fleet.run_rounds(240, COHORT_SIZE // 2, RELEASED_CONTACT_SLOTS // 2)
     yield {"pace": "before", "gains": [fleet.measure_gain()]}
     start = copy.deepcopy((fleet.state, fleet.version, fleet.lattices, fleet.residuals))
-    for name, pace in (("released", Pace.NORMAL), ("slow", Pace.SLOW)):
+    budget.pace._MINIMUM_SETTLED_DAILY_BYTES = 0
+    for share in (None, *arguments.settled_shares):
+        name, pace = (f"slow {share}", Pace.SLOW) if share else ("released", Pace.NORMAL)
+        budget.pace._SETTLED_DOWNLINK_SHARE = share or 1
         fleet.state, fleet.version, fleet.lattices, fleet.residuals = copy.deepcopy(start)
         fleet.measure_gain()
         fleet.set_pace(pace)
@@ -148,6 +152,7 @@ def main() -> None:
     parser.add_argument("cache", type=Path)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--device-count", type=int, default=4_000, help="for expiry")
+    parser.add_argument("--settled-shares", type=float, nargs="+", default=[0.4, 0.2, 0.12])
     arguments = parser.parse_args()
     candidates.BATCH_SIZE = 256  # Only evaluation uses it.
     for result in comparisons[arguments.comparison](arguments):
