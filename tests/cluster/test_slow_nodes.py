@@ -347,6 +347,20 @@ def test_near_node_with_a_new_name_is_slow_during_a_delay(tmp_path):
     assert find_anomaly([sample] * 8, FAST, FAST)
 
 
+@pytest.mark.parametrize(("quorum_seconds", "expected_end_time"), [(0.001, 115), (0.5, 0)])
+def test_failover_starts_when_only_a_minority_is_silent_and_does_not_extend(
+    tmp_path, monkeypatch, quorum_seconds, expected_end_time
+):
+    node, clock = Mock(data_directory=tmp_path, state=NodeState()), Mock()
+    monitor = HealthMonitor(node, Mock())
+    monkeypatch.setattr("sparsefed.cluster.health.monitor.time", clock)
+    monitor._peer_probes = {"peer": (probe := Mock(shortest_seconds=0.001))}
+    for seconds in (0, 0.5, 60):
+        clock.monotonic.return_value, probe.get_seconds.return_value = 100 + seconds, seconds
+        monitor._detect_silent_peer(Sample(round_trip_seconds=quorum_seconds))
+    assert node.state.failover_end_time == expected_end_time
+
+
 def list_isolations(tmp_path, monkeypatch, rates):
     """Return the decision after each sample of a probe that gets no answer."""
     node = Mock(data_directory=tmp_path, state=NodeState())

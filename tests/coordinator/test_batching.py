@@ -128,6 +128,14 @@ def test_delay_is_short_only_while_requests_arrive_quickly_or_are_large(clock):
     assert [is_delayed_at_rate(500, size) for size in (10_000, 500_000)] == [True, False]
 
 
+@pytest.mark.parametrize("is_failing_over", [False, True])
+def test_delay_is_short_during_a_failover(clock, is_failing_over):
+    pacer = pacing.Pacer()
+    pacer.limit_delay(60, is_failing_over)
+    pacer.record_arrival(is_overlapping=True)
+    assert (pacer.choose_delay(50, age_seconds=0.2) == 0) == is_failing_over
+
+
 def test_lull_after_a_large_batch_does_not_end_the_delays(clock):
     pacer = pacing.Pacer()
 

@@ -57,6 +57,7 @@ _FULL_LINK_ISOLATION_SECONDS = 2.0
 _SATURATION_HOLD_SECONDS = 60.0
 # Longer than one slow write stays in the mean of a report.
 _SLOW_QUORUM_SECONDS = 3.0
+_FAILOVER_SECONDS = 15.0
 # At the usual rate, the probe alone would saturate a disk that the quorum needs.
 _SLOW_DISK_PROBE_SECONDS = 10.0
 
@@ -84,6 +85,8 @@ class HealthMonitor:
         self._next_transfer_time = 0.0
         self._blob_quorum_check: asyncio.Task[None] | None = None
         self._disk_probe_time = 0.0
+        self._peer_answer_time = 0.0
+        """When all other voters last answered in time."""
         self._fast_quorum_time = math.inf
         self._full_link_time = -math.inf
         self._quorum_wait_time = math.inf
@@ -119,6 +122,7 @@ class HealthMonitor:
                 self._check_blob_quorum(tasks, sample)
                 self._detect_slow_quorum(sample, quorum)
                 self._detect_saturation()
+                self._detect_silent_peer(sample)
                 reports = self._collect_reports(_RECENT_REPORT_SECONDS)
                 anomaly = self._window.find_anomaly(reports.values(), quorum)
                 self._update_state(anomaly, quorum)
@@ -248,6 +252,15 @@ class HealthMonitor:
             if now > self._node.state.slow_quorum_end_time:
                 logger.warning("quorum_needs_slow_disk")
             self._node.state.slow_quorum_end_time = now + _MAXIMUM_HOLD_SECONDS
+
+    def _detect_silent_peer(self, sample: Sample) -> None:
+        """If the quorum is late too, the cause is load, under which batches must stay large."""
+        probes = self._peer_probes.values()
+        now = time.monotonic()
+        if all(probe.get_seconds() < probe.shortest_seconds + SLOW_SECONDS for probe in probes):
+            self._peer_answer_time, self._node.state.failover_end_time = now, 0.0
+        elif sample.round_trip_seconds <= SLOW_SECONDS:
+            self._node.state.failover_end_time = self._peer_answer_time + _FAILOVER_SECONDS
 
     def _detect_saturation(self) -> None:
         """etcd's messages wait in the queues of this node's link, and in those of the voters."""

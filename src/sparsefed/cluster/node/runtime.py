@@ -84,6 +84,7 @@ class NodeState(ctypes.Structure):
         ("is_isolated", ctypes.c_bool),
         ("is_blob_quorum_missing", ctypes.c_bool),
         ("slow_quorum_end_time", ctypes.c_double),
+        ("failover_end_time", ctypes.c_double),
         ("saturation_end_time", ctypes.c_double),
         ("device_activity_time", ctypes.c_double),
         ("replication_end_time", ctypes.c_double),  # Any process may write this one.
@@ -186,6 +187,10 @@ class Node:
     def is_quorum_slow(self) -> bool:
         """Return whether every quorum of the reachable voters has recently needed a slow disk."""
         return time.monotonic() < self.state.slow_quorum_end_time and not self.state.is_isolated
+
+    def is_failing_over(self) -> bool:
+        """Return whether another voter has just become silent, and the quorum can do without it."""
+        return time.monotonic() < self.state.failover_end_time and not self.is_quorum_slow()
 
     def has_saturated_links(self) -> bool:
         """Return whether the cluster's own traffic has recently filled a link to the quorum."""

@@ -206,6 +206,7 @@ def _create_context(node: Node, stores: Stores) -> CoordinatorContext:
         cache_directory=node.cache_directory,
         is_node_slow=lambda: node.is_slow() or bool(node.state.is_blob_quorum_missing),
         is_quorum_slow=node.is_quorum_slow,
+        is_failing_over=node.is_failing_over,
         has_saturated_links=node.has_saturated_links,
         merge_peers=RingMergePeers(node, replicated) if replicated else None,
         witness=partial(ask_witness, node, replicated) if replicated else None,

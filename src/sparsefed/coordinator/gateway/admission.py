@@ -388,7 +388,7 @@ class Admission:
             cache = self._epoch_cache = EpochCache(self._context, epoch)
         await cache.record_head(view.head, results.get_result(next_version))
         self._update_upload_limit(view)
-        self.pacer.limit_delay(view.control.plan.round_seconds)
+        self.pacer.limit_delay(view.control.plan.round_seconds, self._context.is_failing_over())
         self._maximum_slow_delay_seconds = _SLOW_DELAY_ROUND_SHARE * view.control.plan.round_seconds
         self._has_simulated_clock = view.clock.window is not None
         return view, cache, devices

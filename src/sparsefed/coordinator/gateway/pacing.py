@@ -10,6 +10,8 @@ import time
 
 MAXIMUM_DELAY_SECONDS = 0.45
 
+# Many devices have then waited for the silent node already.
+_FAILOVER_DELAY_SECONDS = 0.15
 _MAXIMUM_ROUND_SHARE = 0.05
 # A larger batch saves little, so the delay is at most this many mean gaps between arrivals.
 _TARGET_BATCH_SIZE = 192
@@ -42,9 +44,10 @@ class Pacer:
         self._backoff_seconds = _FIRST_BACKOFF_SECONDS
         self._backoff_end_time = self._lull_end_time = 0.0
 
-    def limit_delay(self, round_seconds: float) -> None:
-        """Keep the delay from using up a short round."""
-        self._delay_seconds = min(MAXIMUM_DELAY_SECONDS, _MAXIMUM_ROUND_SHARE * round_seconds)
+    def limit_delay(self, round_seconds: float, is_failing_over: bool) -> None:
+        """Keep the delay from using up a short round, and from adding to that of a failover."""
+        seconds = _FAILOVER_DELAY_SECONDS if is_failing_over else MAXIMUM_DELAY_SECONDS
+        self._delay_seconds = min(seconds, _MAXIMUM_ROUND_SHARE * round_seconds)
 
     def record_arrival(self, is_overlapping: bool) -> None:
         now = time.monotonic()

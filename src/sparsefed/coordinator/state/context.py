@@ -35,6 +35,8 @@ class CoordinatorContext:
     """Of the model that `manifest` and the stores belong to."""
     has_saturated_links: Callable[[], bool] = bool
     """Whether a write can stall for seconds in the network's queues."""
+    is_failing_over: Callable[[], bool] = bool
+    """Whether another voter has just become silent."""
     witness: Witness | None = None
 
     @cached_property
