@@ -46,7 +46,7 @@ def test_forecast_widens_until_the_end_of_its_row():
     assert [record_load(decision, 600, 10), record_load(decision, 601, 10)] == [WIDE, NARROW]
 
 
-@pytest.mark.parametrize(("congested_count", "expected"), [(0, 0.05), (10, 0.25), (40, 0.5)])
+@pytest.mark.parametrize(("congested_count", "expected"), [(0, 0.08), (20, 0.22), (60, 0.5)])
 def test_threshold_is_above_the_share_of_congested_rows(congested_count, expected):
     loads = np.repeat([150, 50, np.nan], [congested_count, 100 - congested_count, 30])
     assert compute_probability_threshold(loads, 100) == pytest.approx(expected)

@@ -3,17 +3,24 @@
     python -m tools.learning.intervals OUTPUT_DIRECTORY...
 
 All figures are percentages. A calibration error is the share of congested rows in a bin of
-`congestion_probability`, minus the bin's mean probability.
+`congestion_probability`, minus the bin's mean probability. `by chance` is how large the worst
+bin's error is if every probability is right and the rows are independent. The agent's rule runs
+without its point forecast, and with the default hold time.
 """
 
 import argparse
 from collections.abc import Callable
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
+from sparsefed.access_point.width.decision import DEFAULT_HOLD_ROW_COUNT, WidthPolicy
+from sparsefed.access_point.width.replay import find_warnings, replay_widths
+from sparsefed.forecasting.blocks import History
 from sparsefed.simulation.evaluation.congestion import CongestionRows, summarize_congestion
 from sparsefed.simulation.evaluation.results import read_result
+from sparsefed.telemetry.measurements import Telemetry
 
 BIN_COUNT = 10
 SAMPLE_COUNT = 400
@@ -31,6 +38,41 @@ def sum_bins(device: CongestionRows) -> np.ndarray:
     bins = np.minimum(BIN_COUNT * probabilities, BIN_COUNT - 1).astype(int)
     errors = np.frombuffer(device.is_congested, bool) - probabilities
     return np.array([np.bincount(bins, values, BIN_COUNT) for values in (errors, None)])
+
+
+def describe_chance_error(devices: list[CongestionRows]) -> str:
+    """Return the median and the 95th percentile of the worst bin's absolute error."""
+    probabilities = np.frombuffer(b"".join(device.scores["fleet"] for device in devices), "<f4")
+    bins = np.minimum(BIN_COUNT * probabilities, BIN_COUNT - 1).astype(int)
+    generator, counts = np.random.default_rng(0), np.bincount(bins).clip(min=1)
+    outcomes = (generator.random(len(bins)) < probabilities for _ in range(SAMPLE_COUNT))
+    errors = [np.abs(np.bincount(bins, x - probabilities) / counts).max() for x in outcomes]
+    return "{:.1f}, at most {:.1f}".format(*100 * np.quantile(errors, [0.5, 0.95]))
+
+
+def replay_agent(device: CongestionRows) -> np.ndarray:
+    """Return whether the agent's rule makes the link wide after each origin."""
+    loads, policy = np.frombuffer(device.loads, "<f4"), WidthPolicy(capacity=1.0)
+    history = History(Telemetry(0, 1, ("load",), loads[:, None]), len(loads), loads, len(loads))
+    probabilities = np.frombuffer(device.scores["fleet"], "<f4")
+    is_warned = find_warnings(policy, history, np.zeros_like(probabilities), probabilities)
+    rows = np.frombuffer(device.origin_rows, "<i4")
+    return replay_widths(policy, history, rows, DEFAULT_HOLD_ROW_COUNT, is_warned)
+
+
+def describe_agent(devices: list[CongestionRows]) -> str:
+    """Compare the agent's rule with the others at its own share of time wide."""
+    widths = [replay_agent(device).astype("<f4") for device in devices]
+    share = float(np.hstack(widths).mean(dtype=float))
+    minutes = summarize_congestion(
+        [
+            msgspec.structs.replace(device, scores=device.scores | {"alone": is_wide.tobytes()})
+            for device, is_wide in zip(devices, widths, strict=True)
+        ],
+        share,
+    )
+    leads = (100 * (1 - minutes[policy] / minutes["reactive"]) for policy in ("alone", "fleet"))
+    return "wide {:.1f}, fewer minutes {:.1f}, of {:.1f} when ranked".format(100 * share, *leads)
 
 
 def describe_run(directory: Path) -> dict[str, object]:
@@ -65,6 +107,9 @@ def describe_run(directory: Path) -> dict[str, object]:
         "fewer congested minutes": f"{100 * (1 - minutes['fleet'] / minutes['reactive']):.1f}",
         "mean calibration error": f"{100 * np.average(np.abs(errors), weights=counts):.2f}",
         "worst bin": describe_interval(lambda v: v[:, 0].sum() / v[:, 1].sum(), bins[..., worst]),
+        "by chance": describe_chance_error(congestion),
+        "bins": " ".join(f"{100 * x:+.0f} ({n:.0f})" for x, n in zip(errors, counts, strict=True)),
+        "the agent's rule": describe_agent(congestion),
     }
 
 

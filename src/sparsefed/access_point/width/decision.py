@@ -24,8 +24,8 @@ from sparsefed.protocol.widening import DEFAULT_WIDENING
 OVERLOAD_SHARE = 0.8
 DEFAULT_HOLD_ROW_COUNT = 3
 
-_BASE_RATE_FACTOR = 2.5
-_THRESHOLD_RANGE = (0.05, 0.5)
+_BASE_RATE_FACTOR = 1.1
+_THRESHOLD_RANGE = (0.08, 0.5)
 _TIMEOUT_ROW_COUNT = 3
 _MINIMUM_TIMEOUT_SECONDS = 10.0
 _START_TIMEOUT_SECONDS = 5.0
@@ -114,7 +114,8 @@ def compute_probability_threshold(loads: NDArray[np.floating], capacity: float) 
     """Return the congestion probability above which to widen, given the stored `loads`.
 
     A forecast without any skill gives the share of congested rows. With a fixed threshold below
-    that share, it would keep a busy link wide forever.
+    that share, it would keep a busy link wide forever. A far higher one would add little to the
+    rule for the present load, which already widens at such probabilities.
     """
     base_rate = int((loads > capacity).sum()) / max(int((~np.isnan(loads)).sum()), 1)
     return float(np.clip(_BASE_RATE_FACTOR * base_rate, *_THRESHOLD_RANGE))

@@ -63,7 +63,9 @@ def create_congestion_rows(
     )
 
 
-def summarize_congestion(devices: Sequence[CongestionRows]) -> dict[str, Any]:
+def summarize_congestion(
+    devices: Sequence[CongestionRows], wide_share: float = WIDE_SHARE
+) -> dict[str, Any]:
     """Return the `congestion` object of `report.json`, in minutes per device-day."""
     if not devices:
         return dict.fromkeys([*POLICIES, "reactive", "never", "reactive_rule"])
@@ -72,20 +74,21 @@ def summarize_congestion(devices: Sequence[CongestionRows]) -> dict[str, Any]:
         policy: _measure_remaining_minutes(
             np.frombuffer(b"".join(device.scores[policy] for device in devices), "<f4"),
             is_congested,
+            wide_share,
         )
         for policy in POLICIES
     }
     reactive_minutes, rule = min(
-        (_measure_remaining_minutes(scores, is_congested), name)
+        (_measure_remaining_minutes(scores, is_congested, wide_share), name)
         for name, scores in _generate_reactive_scores(devices)
     )
     never = MINUTES_PER_DAY * float(is_congested.mean())
     return minutes | {"reactive": reactive_minutes, "never": never, "reactive_rule": rule}
 
 
-def _measure_remaining_minutes(scores: Floats, is_congested: Mask) -> float:
+def _measure_remaining_minutes(scores: Floats, is_congested: Mask, wide_share: float) -> float:
     """Rows with the score of the threshold share the wide time that is left, in any order."""
-    wide_count = WIDE_SHARE * len(scores)
+    wide_count = wide_share * len(scores)
     index = len(scores) - 1 - int(wide_count)
     threshold = np.partition(scores, index)[index]
     is_above, is_equal = scores > threshold, scores == threshold
