@@ -129,15 +129,19 @@ class PrequentialDataset:
         sums, minutes = np.array(sums), congestion.summarize_congestion(devices)
         resampled = np.random.default_rng(0).choice(sums, (1000, len(sums))).sum(axis=1)
         ratios = np.quantile(resampled[:, 0] / resampled[:, 2], [0.975, 0.025])
-        probabilities = np.hstack(outputs)[1]
+        probabilities = np.hstack(outputs)[1].clip(1e-6, 1 - 1e-6)
         is_congested = np.frombuffer(b"".join(device.is_congested for device in devices), bool)
-        errors = np.bincount((10 * probabilities).astype(int), is_congested - probabilities)
+        bins = (10 * probabilities).astype(int)
+        errors = np.bincount(bins, is_congested - probabilities)
+        likelihoods = np.where(is_congested, probabilities, 1 - probabilities)
         return {
             "gain": round(100 * (1 - float(sums[:, 0].sum() / sums[:, 2].sum()) ** 0.5), 2),
             "interval": (100 * (1 - np.sqrt(ratios, dtype=float))).round(1).tolist(),
             "worse_than_alone": int((sums[:, 0] > 1.05**2 * sums[:, 1]).sum()),
             "fewer_minutes": round(100 * (1 - minutes["fleet"] / minutes["reactive"]), 1),
             "calibration_error": round(100 * np.abs(errors).sum() / len(probabilities), 2),
+            "bin_errors": (100 * errors / np.bincount(bins).clip(min=1)).round().tolist(),
+            "log_loss": round(-100 * float(np.log(likelihoods).mean(dtype=float)), 3),
         }
 
     def evaluate(self, federation: Federation) -> dict:

@@ -34,6 +34,8 @@ KERNEL_STEP, HEAD_STEP, LINEAR_STEP, MIX_STEP = 0.25, 0.04, 0.003, 0.1
 KERNEL_GAIN, LINEAR_GAIN, LOGIT_GAIN = 2.0, 0.3, 3.0
 QUANTILE_WEIGHTS = np.array([[2], [1]], np.float32)
 """Of the loss at the horizon and for the next row, relative to that of the mean."""
+IDLE_LEVEL_WEIGHT, BUSY_LEVEL_WEIGHT = 0.2, 4.0
+_IDLE_LOG, _BUSY_LOG = 0.7, 1.4  # On the own scale: a quarter and three quarters of the busy load.
 CORRECTION_NORM_LIMIT = 0.07
 """The correction's part of `CHANGE_NORM_LIMIT`."""
 
@@ -53,6 +55,15 @@ class Samples(NamedTuple):
     labels: Floats
     weights: Floats
     """For the loss of the mean, and for that of the quantiles."""
+    own_logs: Floats
+    """The level and the spread of the quantiles."""
+
+    def compute_level_weights(self) -> Floats:
+        """Return `[2, level, row]`. A capacity is near the busy load, unlike most quantiles."""
+        levels, spreads = self.own_logs
+        logs = levels + spreads * np.sinh(self.pretrained_outputs[1:].clip(-10, 10))
+        weights = np.interp(logs, [_IDLE_LOG, _BUSY_LOG], [IDLE_LEVEL_WEIGHT, BUSY_LEVEL_WEIGHT])
+        return np.asarray(weights, np.float32).reshape(2, len(LEVELS), -1)
 
 
 def create_correction_tensors(
@@ -155,10 +166,11 @@ def expand_leads(leads: Floats) -> Floats:
 
 def _compute_errors(samples: Samples, terms: Floats) -> Floats:
     """Return the gradient for `terms` of the mean's Huber loss and of the levels' log loss."""
-    outputs, labels, (mean_weights, weights) = samples[1:]
+    outputs, labels, (mean_weights, weights) = samples[1:-1]
     mean_errors = (outputs[0] + terms[0] - labels[0]).clip(-ERROR_LIMIT, ERROR_LIMIT)
     is_below = labels[1:, None] < outputs[1:].reshape(2, len(LEVELS), -1)
     errors = (is_below - apply_sigmoid(compute_level_logits(terms))) * PINBALL_WEIGHTS[:, None]
     errors *= (QUANTILE_WEIGHTS * weights * np.isfinite(labels[1:]))[:, None]
+    errors *= samples.compute_level_weights()
     gradients = np.vstack([mean_errors * mean_weights, *(_LEVEL_BASIS.T @ errors)])
     return np.asarray(gradients / len(weights), np.float32)

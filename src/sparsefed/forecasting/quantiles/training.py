@@ -94,7 +94,8 @@ def draw_correction_batch(
     inputs = branch.statistics.inputs
     noise = generator.standard_normal((len(inputs), SAMPLE_COUNT), np.float32)
     inputs[:, trained] += CORRECTION_INPUT_NOISE * input_noise * noise
-    arrays = inputs, branch.pretrained_outputs, labels, weights
+    own_logs = np.array([branch.statistics.levels[1], branch.statistics.spreads[1]], np.float32)
+    arrays = inputs, branch.pretrained_outputs, labels, weights, own_logs
     return CorrectionBatch(
         Samples(*(array[:, trained] for array in arrays)),
         Samples(*(array[:, held_out] for array in arrays)),
