@@ -21,7 +21,7 @@ from sparsefed.telemetry.measurements import Telemetry
 
 
 class _FrozenBlock(Block):
-    def _create_series(self, scale: float, *_: int) -> Series:
+    def _create_series(self, scale: float) -> Series:
         design = replace(self._config.design, target_scale=scale)
         horizon_steps, telemetry = self._config.horizon_steps, self.telemetry
         history = replace(telemetry, values=telemetry.values[: self.first_row + 1])

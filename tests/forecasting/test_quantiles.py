@@ -67,6 +67,31 @@ def test_load_that_has_left_a_plateau_at_the_capacity_is_likely_to_exceed_it():
     assert probabilities[0] < 0.1 < 0.5 < probabilities[1]
 
 
+@pytest.mark.parametrize(("capacity", "expected"), [(5.9, 1), (6.1, 0)])
+def test_steady_load_stays_on_its_side_of_a_close_capacity(capacity, expected):
+    generator = np.random.default_rng(0)
+    loads = generator.lognormal(1, 1, 40).repeat(40)
+    loads[-30:] = 6
+    values = (loads * generator.lognormal(0, 0.002, len(loads))).astype(np.float32)[:, None]
+    block = Block(CONFIG, Telemetry(0.0, 300.0, CONFIG.columns[:1], values), 1_500, values[:, 0])
+    probabilities = block.predict_distribution(np.arange(1_580, 1_600), None).compute_exceedances(
+        capacity
+    )
+    assert probabilities.mean() == pytest.approx(expected, abs=0.1)
+
+
+@pytest.mark.parametrize(("target_scale", "expected"), [(None, 0), (1.0, 1)])
+def test_day_far_below_the_default_scale_is_forecast_by_persistence(target_scale, expected):
+    telemetry = replace(generate_log_normal(3_000), columns=CONFIG.columns[:1])
+    telemetry.values[300:900] /= 1e4
+    telemetry.values[1_500:] /= 1e4
+    config = replace(CONFIG, feature_columns=telemetry.columns, target_scale=target_scale)
+    block = Block(config, telemetry, 2_990, telemetry.values[:, 0])
+    for _ in range(2):  # The second call resumes the fits of the first.
+        shares = block.gather_forecast_inputs(np.array([2_995])).change_shares
+        assert np.ceil(shares).tolist() == [expected]
+
+
 def test_burst_after_a_quiet_day_is_not_forecast_to_last():
     loads = np.random.default_rng(0).lognormal(0, 0.3, 3_000).astype(np.float32)
     loads[np.random.default_rng(1).random(3_000) < 0.3] *= 100
@@ -148,7 +173,9 @@ def test_gradients_equal_finite_differences():
     branch = BranchInputs.from_telemetry(telemetry, rows, 3, SCALES)
     outputs, weights = branch.pretrained_outputs, np.ones((2, len(rows)), np.float32)
     labels = compute_labels(branch.statistics, telemetry.values[:, 0], rows, 3).clip(-5, 5)
-    samples = Samples(branch.statistics.inputs, outputs, labels, weights)
+    own_logs = np.float32([branch.statistics.levels[1], branch.statistics.spreads[1]])
+    samples = Samples(branch.statistics.inputs, outputs, labels, weights, own_logs)
+    level_weights = samples.compute_level_weights()
     network = Forecaster(MANIFEST, lambda: telemetry).create_network((create_version_0(), 1))
     correction, other_means = network.correction, labels[0] / 2
     correction.mix[0] = 0.2
@@ -160,7 +187,7 @@ def test_gradients_equal_finite_differences():
             leads = correction_module.expand_leads(other_means - outputs[0] - terms[0])
             terms += correction.get_lead_factors()[:, None] * leads
         logits = compute_level_logits(terms).astype(float)
-        losses = PINBALL_WEIGHTS @ (np.logaddexp(0, logits) - is_below * logits)
+        losses = PINBALL_WEIGHTS @ (level_weights * (np.logaddexp(0, logits) - is_below * logits))
         losses = (correction_module.QUANTILE_WEIGHTS * losses).sum(0) / correction_module.LOGIT_GAIN
         return (np.square(outputs[0] + terms[0] - labels[0]) / 2 + losses).mean()
 

@@ -49,8 +49,10 @@ class Network(nn.Module):
         blocks = chain(*zip(self.expansions, self.projections, strict=True))
         with path.open("wb") as file:
             for layer in (self.embedding, *blocks, self.head):
-                weights = torch.column_stack([layer.weight, layer.bias])
-                file.write(weights.detach().cpu().numpy().astype("<f2").tobytes())
+                weights = torch.column_stack([layer.weight, layer.bias]) / pretrained.WEIGHT_UNIT
+                if weights.abs().max() > 32_767:
+                    raise ValueError(f"a weight of {layer} exceeds the range of int16")
+                file.write(weights.detach().round().cpu().numpy().astype("<i2").tobytes())
 
 
 def normalize_states(states: torch.Tensor) -> torch.Tensor:

@@ -38,10 +38,10 @@ class Regression:
     is_robust: bool
     """Volatile rows weigh less, extreme changes are limited, and folds use only earlier folds."""
 
-    def compute_regressors(self, signals: Signals) -> Floats:
-        """Return `regressors[regressor, row]`."""
+    def compute_regressors(self, signals: Signals, newest_count: int = 0) -> Floats:
+        """Return `regressors[regressor, row]`, of all rows or of the newest."""
         arrays = (values for group in self.groups for values in group(signals))
-        return stack_arrays(arrays, len(signals.target))
+        return stack_arrays(arrays, signals.target[..., -newest_count:].shape)
 
     def fit_coefficients(
         self, signals: Signals, regressors: Floats, rows: Rows, weights: Floats
@@ -49,7 +49,7 @@ class Regression:
         """Fit to `rows`. `signals` may continue after the last row of `regressors`."""
         target, row_count = signals.target, regressors.shape[1]
         scales, outputs = np.zeros((2, row_count), np.float32)
-        scales[rows], outputs[rows] = self._create_examples(signals, rows, weights)
+        scales[rows], outputs[rows] = self.create_examples(signals, rows, weights)
         changes = target[rows + signals.horizon_steps] - target[rows]
         penalties = np.array(self.penalties)
 
@@ -85,22 +85,18 @@ class Regression:
 
     def predict_sequentially(
         self,
-        signals: Signals,
         regressors: Floats,
+        examples: NDArray[np.float64],
+        horizon: int,
         fit: RegressionFit,
-        weights: Floats,
         known_changes: Floats,
     ) -> Floats:
         """Return the changes from the newest rows, each from a fit to all outcomes up to its row.
 
-        `fit` has the rows before those of `regressors`. `weights` is 0 for a row without outcome.
-        The result starts with `known_changes`, which an earlier call has returned.
+        `fit` has the rows before those of `regressors`. `examples` has `create_examples` for each
+        row, or zeros. The result starts with `known_changes`, which an earlier call has returned.
         """
-        horizon, row_count = signals.horizon_steps, len(weights)
-        indices = np.flatnonzero(weights)
-        rows = indices + len(signals.target) - row_count
-        scales, outputs = np.zeros((2, row_count))
-        scales[indices], outputs[indices] = self._create_examples(signals, rows, weights[indices])
+        (scales, outputs), row_count = examples, regressors.shape[1]
         gram, changes = fit.gram.astype(np.float64), fit.coefficients @ regressors
         changes[: len(known_changes)], known_count = known_changes, len(known_changes) - horizon
         stop = row_count - horizon
@@ -109,24 +105,23 @@ class Regression:
             origins = slice(chunk.start + horizon, chunk.stop + horizon)
             design = np.vstack([regressors[:, chunk], outputs[chunk]]) * scales[chunk]
             if chunk.start >= known_count:
-                changes[origins] = fit.penalty_shares @ [
-                    _predict_chunk(gram, penalty, design, regressors[:, origins])
-                    for penalty in self.penalties
-                ]
+                changes[origins] = fit.penalty_shares @ _predict_chunk(
+                    gram, self.penalties, design, regressors[:, origins]
+                )
             if chunk.stop < stop:
                 gram += design @ design.T
         return changes
 
-    def _create_examples(
+    def create_examples(
         self, signals: Signals, rows: Rows, weights: Floats
     ) -> tuple[NDArray[np.floating], Floats]:
         """Return the factor on the error of each of `rows`, and its output."""
-        changes = signals.target[rows + signals.horizon_steps] - signals.target[rows]
+        changes = signals.target[..., rows + signals.horizon_steps] - signals.target[..., rows]
         if not self.is_robust:
-            return np.sqrt(weights), changes
-        volatilities = signals.local_volatilities[rows]
+            return np.broadcast_to(np.sqrt(weights), changes.shape), changes
+        volatilities = signals.local_volatilities[..., rows]
         limits = CHANGE_LIMIT * volatilities
-        return np.sqrt(weights) / volatilities, np.clip(changes, -limits, limits)
+        return np.sqrt(weights) / volatilities, changes.clip(-limits, limits)
 
     def add_changes(self, signals: Signals, changes: Floats) -> Floats:
         """Return the forecasts from all rows, also those that `signals` omits."""
@@ -140,18 +135,24 @@ class Regression:
 
 
 def _predict_chunk(
-    gram: NDArray[np.float64], penalty: float, design: NDArray[np.float64], queries: Floats
+    gram: NDArray[np.float64],
+    penalties: tuple[float, ...],
+    design: NDArray[np.float64],
+    queries: Floats,
 ) -> NDArray[np.float64]:
-    """Return the output for each `queries[:, i]` of a fit to `gram` and `design[:, : i + 1]`.
+    """Return each penalty's output for `queries[:, i]` of a fit to `gram` and `design[:, : i + 1]`.
 
     A ridge regression is a Gaussian process. The Cholesky factor of the new rows' covariance makes
     their errors independent, so that each adds its own term to the later forecasts.
     """
-    inputs, identity = design[:-1], np.eye(design.shape[1])
-    matrix = gram[:-1, :-1] + penalty * np.eye(len(inputs))
-    solutions = np.linalg.solve(matrix, np.column_stack([inputs, gram[:-1, -1]]))
-    gains, coefficients = solutions[:, :-1].T, solutions[:, -1]
-    factor = np.linalg.cholesky(gains @ inputs + identity)
+    inputs, indices = design[:-1], np.arange(design.shape[1])
+    matrices = gram[:-1, :-1] + np.multiply.outer(penalties, np.eye(len(inputs)))
+    solutions = np.linalg.solve(
+        matrices, np.concatenate([inputs, gram[:-1, -1:]], 1)[None]
+    ).swapaxes(1, 2)
+    gains, coefficients = solutions[:, :-1], solutions[:, -1:]
+    factors = np.linalg.cholesky(gains @ inputs + (indices[:, None] == indices))
     errors = design[-1] - coefficients @ inputs
-    terms = np.linalg.solve(factor, np.column_stack([gains @ queries, errors]))
-    return np.asarray(coefficients @ queries + terms[:, -1] @ np.triu(terms[:, :-1]))
+    terms = np.linalg.solve(factors, np.concatenate([gains @ queries, errors.swapaxes(1, 2)], 2))
+    additions = terms[..., -1:].swapaxes(1, 2) @ (terms[..., :-1] * (indices[:, None] <= indices))
+    return np.asarray(coefficients @ queries + additions)[:, 0]

@@ -38,8 +38,8 @@ from sparsefed.forecasting.fitted_history import select_inputs
 from sparsefed.forecasting.forecast_inputs import ForecastInputs
 from sparsefed.forecasting.guard import GUARD_INTERVAL_ROW_COUNT, ErrorStatistics
 from sparsefed.forecasting.quantiles.branch import BranchInputs
-from sparsefed.forecasting.quantiles.distribution import RECENT_LAGS, Distribution
-from sparsefed.forecasting.quantiles.statistics import list_statistics
+from sparsefed.forecasting.quantiles.distribution import Distribution
+from sparsefed.forecasting.quantiles.small_changes import SmallChanges
 from sparsefed.forecasting.refit_rows import (
     compute_period,
     get_epoch_index,
@@ -52,8 +52,10 @@ from sparsefed.forecasting.series import (
     MINIMUM_TRAINING_ROW_COUNT,
     Fit,
     Series,
+    can_resume,
     create_updated_series,
     list_fitted_rows,
+    resume_series,
 )
 from sparsefed.forecasting.surge.classifier import SurgeClassifier, fit_classifier
 from sparsefed.forecasting.surge.examples import Examples, create_examples
@@ -100,7 +102,7 @@ class BlockFits:
 class Block:
     """Fits to the first `fitted_row_count` rows of `telemetry`, whose first column is the target.
 
-    Without `keeps_series`, it holds one series at a time, as the smallest tier needs.
+    Without `keeps_series`, it holds one whole series at a time, as the smallest tier needs.
     """
 
     def __init__(
@@ -200,8 +202,10 @@ class Block:
         scales, branches = self.fits.mixture.scales, []
         if has_branch and self._config.design.has_quantile_branch:
             branches = self._gather_branch_inputs(rows, scales)
+        if not self._needs_all_inputs(first_input_row := int(rows.min())):
+            self._resume_series([*dict.fromkeys([*scales, self._scale])])
         candidates = [
-            CandidateInputs.from_series(self._get_series(scale, int(rows.min())), rows)
+            CandidateInputs.from_series(self._get_series(scale, first_input_row), rows)
             for scale in scales
         ]
         series = self._get_series(self._scale)
@@ -224,8 +228,8 @@ class Block:
         branch = (branches or self._gather_branch_inputs(rows, [self._scale]))[-1]
         bounds = limit_forecasts(np.array([[-np.inf], [np.inf]]), self._target, rows)
         bounds = self._limit_to_recorded_range(bounds).astype(np.float64)
-        recent_loads = self._target.take(rows - RECENT_LAGS, mode="clip")
-        distribution = replace(branch.create_distribution(bounds), recent_loads=recent_loads)
+        small_changes = SmallChanges(self._target, rows, self._config.horizon_steps)
+        distribution = replace(branch.create_distribution(bounds), small_changes=small_changes)
         if inputs is None:
             return distribution
         # Only a due job raises the lowest forecast above 0.
@@ -314,29 +318,39 @@ class Block:
 
     def _gather_branch_inputs(self, rows: Rows, scales: Sequence[float]) -> list[BranchInputs]:
         telemetry, horizon_steps = self.telemetry, self._config.horizon_steps
-        statistics = list_statistics(telemetry, rows, horizon_steps, scales, self._own_scale)
-        return [BranchInputs.from_statistics(x, len(telemetry.columns)) for x in statistics]
+        return BranchInputs.list_by_scale(telemetry, rows, horizon_steps, scales, self._own_scale)
 
     def _get_series(self, scale: float, first_input_row: int | None = None) -> Series:
         """Return a series with the networks' inputs from `first_input_row` on, if that is given."""
-        later_row = self.first_row + 1 - self._config.horizon_steps
-        needs_all_inputs = first_input_row is not None and first_input_row < later_row
+        needs_all_inputs = self._needs_all_inputs(first_input_row)
+        if scale not in self._series and not needs_all_inputs:
+            self._resume_series([scale])
         if scale not in self._series or (needs_all_inputs and self._series[scale].input_offset):
             if not self._keeps_series:
                 self.release_series()
-            self._series[scale] = self._create_series(scale, needs_all_inputs or self._keeps_series)
+            self._series[scale] = replace(self._create_series(scale), design=self._config.design)
         return self._series[scale]
 
-    def _create_series(self, scale: float, needs_all_inputs: bool) -> Series:
+    def _create_series(self, scale: float) -> Series:
         design, fits = replace(self._config.design, target_scale=scale), self.fits.regressions
-        arguments = (
-            self._config.horizon_steps,
-            self.first_row + 1,
-            fits.get(scale),
-            needs_all_inputs,
-        )
+        arguments = self._config.horizon_steps, self.first_row + 1, fits.get(scale)
         series, fits[scale] = create_updated_series(design, self.telemetry, *arguments)
         return series
+
+    def _needs_all_inputs(self, first_input_row: int | None) -> bool:
+        later_row = self.first_row + 1 - self._config.horizon_steps
+        return self._keeps_series or (first_input_row is not None and first_input_row < later_row)
+
+    def _resume_series(self, scales: list[float]) -> None:
+        """Create the series of `scales` for only the newest rows, if all have a fit for that."""
+        fits, horizon_steps = self.fits.regressions, self._config.horizon_steps
+        if all(x in fits and can_resume(self.telemetry, horizon_steps, fits[x]) for x in scales):
+            self.release_series()
+            results = resume_series(
+                self._config.design, self.telemetry, horizon_steps, [fits[x] for x in scales]
+            )
+            for scale, (series, fits[scale]) in zip(scales, results, strict=True):
+                self._series[scale] = series
 
     def _get_error_statistics(self) -> ErrorStatistics:
         if self.fits.errors is None:

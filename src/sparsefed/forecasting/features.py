@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 from dataclasses import dataclass
+from itertools import chain
 
 import numpy as np
 from numpy.typing import NDArray
@@ -23,7 +24,7 @@ LOG_LIMIT = 200.0  # Above the ratio of any two float32 values, and far below a 
 
 @dataclass(frozen=True)
 class Scaling:
-    """Statistics with the shape `[column, 1]`. The target is column 0."""
+    """Statistics with the shape `[column, 1]` or `[column, scale, 1]`. The target is column 0."""
 
     units: Floats
     means: Floats
@@ -43,7 +44,10 @@ class Scaling:
 
 @dataclass(frozen=True)
 class Features:
-    """Arrays whose last axis is the row. They can omit the oldest rows."""
+    """Arrays whose last axes are the scale, if `Scaling` has several, and the row.
+
+    They can omit the oldest rows.
+    """
 
     columns: Floats
     """Log-scaled and standardized. A missing value repeats the previous one."""
@@ -107,18 +111,25 @@ def compute_features(
     telemetry: Telemetry, scaling: Scaling, horizon_steps: int, first_row: int = 0
 ) -> Features:
     """Return the features from `first_row` on. The first column of `telemetry` is the target."""
-    logs = apply_log_scale(np.ascontiguousarray(telemetry.values.T), scaling.units)
-    columns = (logs - scaling.means) / scaling.deviations
-    observed = np.isfinite(columns[0])
-    for column in columns:
-        column[:] = fill_forward(column)
+    columns = np.empty((*scaling.means.shape[:-1], telemetry.row_count), np.float32)
+    for index, values in enumerate(telemetry.values.T):
+        logs = apply_log_scale(np.ascontiguousarray(values), scaling.units[index])
+        logs -= scaling.means[index]
+        logs /= scaling.deviations[index]
+        if index == 0:
+            observed = np.isfinite(logs)
+        columns[index] = fill_forward(logs)
     columns[1:].clip(-INPUT_LIMIT, INPUT_LIMIT, out=columns[1:])
     rows_per_day = SECONDS_PER_DAY / telemetry.interval_seconds
+    phases = np.empty((4, *observed[..., first_row:].shape), np.float32)
+    phases[0], phases[1], phases[2], phases[3] = _compute_clock_phases(
+        telemetry, horizon_steps, first_row
+    )
     return Features(
-        columns[:, first_row:],
-        observed[first_row:],
+        columns[..., first_row:],
+        observed[..., first_row:],
         _compute_seasonal_means(columns[0], observed, rows_per_day, horizon_steps, first_row),
-        _compute_clock_phases(telemetry, horizon_steps, first_row),
+        phases,
         columns,
     )
 
@@ -128,20 +139,30 @@ def fill_forward(column: Floats) -> Floats:
     observed = np.isfinite(column)
     if observed.all():
         return column
+    if column.ndim > 1:
+        return np.array([*map(fill_forward, column)])
     values: Floats = np.concatenate([np.zeros(1, np.float32), column[observed]])
     return values.take(np.cumsum(observed))
 
 
-def stack_arrays(arrays: Iterable[Floats], row_count: int, dtype: str = "float32") -> Floats:
-    """Return `np.vstack(arrays)` in half of its memory: each array is freed once it is copied."""
-    vectors = (vector for array in arrays for vector in (array if array.ndim > 1 else [array]))
-    stacked: Floats = np.fromiter(vectors, np.dtype((dtype, (row_count,))))
+def stack_arrays(
+    arrays: Iterable[Floats], shape: tuple[int, ...], dtype: str = "float32"
+) -> Floats:
+    """Return `np.vstack(arrays)` in half of its memory: each array is freed once it is copied.
+
+    An element of the result has `shape`, and the newest rows of its array.
+    """
+    parts = (array[..., -shape[-1] :] for array in arrays)
+    elements = chain.from_iterable(x if x.ndim > len(shape) else (x,) for x in parts)
+    stacked: Floats = np.fromiter(elements, np.dtype((dtype, shape)))
     return stacked
 
 
-def compute_floors(target: NDArray[np.floating], zero: float) -> Floats:
+def compute_floors(target: NDArray[np.floating], zero: float | Floats) -> Floats:
     """Return the lowest forecast from each row: `zero`, until `target` has been below it."""
-    return np.where(np.logical_or.accumulate(target < zero), -np.inf, np.float32(zero))
+    return np.where(
+        np.logical_or.accumulate(target < zero, -1), -np.inf, np.asarray(zero, np.float32)
+    )
 
 
 def _compute_masked_means(values: Floats, mask: NDArray[np.bool_]) -> Floats:
@@ -162,24 +183,27 @@ def _compute_seasonal_means(
     Each has a prior with the weight of one observation, which defines it without history: the
     overall mean for the daily one, and the daily mean for the weekly one.
     """
-    observations = np.array([target * observed, observed], np.float32)
+    row_count = target.shape[-1]
+    observations = target * observed, observed.astype(np.float32)
 
     def compute_mean(prior: Floats, period: float, lag_count: int) -> Floats:
-        totals = np.array([prior, np.ones_like(prior)])
+        totals = prior.copy(), np.ones_like(prior)
         for multiple in range(1, lag_count + 1):
             lag = round(multiple * period) - horizon_steps
-            if 0 <= lag < len(target):
+            if 0 <= lag < row_count:
                 start = max(first_row, lag)
-                totals[:, start - first_row :] += observations[:, start - lag : len(target) - lag]
+                for total, values in zip(totals, observations, strict=True):
+                    total[..., start - first_row :] += values[..., start - lag : row_count - lag]
         mean: Floats = totals[0] / totals[1]
         return mean
 
-    daily = compute_mean(np.zeros_like(target[first_row:]), rows_per_day, DAILY_LAG_COUNT)
+    daily = compute_mean(np.zeros_like(target[..., first_row:]), rows_per_day, DAILY_LAG_COUNT)
     return np.array([daily, compute_mean(daily, 7 * rows_per_day, WEEKLY_LAG_COUNT)])
 
 
 def _compute_clock_phases(telemetry: Telemetry, horizon_steps: int, first_row: int) -> Floats:
-    times = telemetry.timestamps[first_row:] + horizon_steps * telemetry.interval_seconds
+    interval, rows = telemetry.interval_seconds, np.arange(first_row, telemetry.row_count)
+    times = telemetry.start_time + interval * rows + horizon_steps * interval
     days = times / SECONDS_PER_DAY
     angles = (2 * np.pi * (days - np.floor(days))).astype(np.float32)
     return np.array([np.sin(angles), np.cos(angles), np.sin(24 * angles), np.cos(24 * angles)])

@@ -4,6 +4,7 @@ The convolution reads a window of rows of each *channel*, and only the newest ro
 """
 
 from collections.abc import Callable, Iterable, Iterator
+from functools import reduce
 
 import numpy as np
 
@@ -31,7 +32,7 @@ def compute_constant_scales(signals: Signals) -> Floats:
 def compute_local_scales(signals: Signals) -> Floats:
     """Return the expected size of each row's error, so that all devices pose the same problem."""
     target = signals.target
-    spreads = np.mean([np.square(compute_changes(target, lag)) for lag in range(1, 8)], axis=0)
+    spreads = reduce(np.add, (np.square(compute_changes(target, lag)) for lag in range(1, 8))) / 7
     recent = (spreads + compute_rolling_means(signals.squared_changes, 24)) / 2
     overall = signals.variability.volatility**2
     scales: Floats = np.sqrt(RECENT_VARIANCE_SHARE * recent + (1 - RECENT_VARIANCE_SHARE) * overall)

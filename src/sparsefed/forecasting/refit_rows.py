@@ -7,7 +7,7 @@ history does not shift them. A row that the statistics do not describe causes an
 import numpy as np
 
 from sparsefed.forecasting.features import Floats, Rows, compute_target_scale, fill_forward
-from sparsefed.forecasting.rolling import compute_changes
+from sparsefed.forecasting.rolling import accumulate_from, compute_changes
 from sparsefed.telemetry.measurements import Telemetry, apply_log_scale
 
 MAXIMUM_PERIOD = 256
@@ -49,15 +49,15 @@ def list_outdating_rows(
     rows, levels = [first_row], []
     if first_row + 1 == len(values):
         return rows
-    for column in values.T:
+    for column in np.ascontiguousarray(values.T):
         scale = compute_target_scale(column[: first_row + 1])
         logs = fill_forward(apply_log_scale(column, scale))
         deviations = logs - logs[: first_row + 1].mean(dtype=np.float64)
         for terms in (deviations, compute_changes(logs, horizon_steps)):
-            sums = np.cumsum(np.square(terms, dtype=np.float64))
-            levels.append((sums[first_row:], growth_factor))
-    peaks = np.maximum.accumulate(np.abs(np.nan_to_num(values[:, 0])), dtype=np.float64)
-    levels.append((peaks[first_row:], _PEAK_GROWTH_FACTOR))
+            squares = np.square(terms, dtype=np.float64)
+            levels.append((accumulate_from(np.add, squares, first_row), growth_factor))
+    magnitudes = np.fmax(np.abs(values[:, 0]), 0, dtype=np.float64)
+    levels.append((accumulate_from(np.maximum, magnitudes, first_row), _PEAK_GROWTH_FACTOR))
     while True:
         index = rows[-1] - first_row
         row = first_row + min(x.searchsorted(factor * x[index], "right") for x, factor in levels)

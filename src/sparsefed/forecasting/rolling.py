@@ -8,12 +8,21 @@ import math
 from collections.abc import Iterator
 
 import numpy as np
-from numpy.lib.stride_tricks import as_strided
+from numpy.typing import NDArray
 
 from sparsefed.forecasting.features import Floats
 
+Doubles = NDArray[np.float64]
+
 _SORT_CHUNK_ROW_COUNT = 256  # Bounds the memory of the sorted windows.
 _DELAYED_CELL_COUNT = 30_000  # The same for `generate_delayed_rows`.
+
+
+def accumulate_from(function: np.ufunc, values: NDArray[np.floating], start: int) -> Doubles:
+    """Return `function.accumulate(values)[start:]`. Earlier rows take a faster reduction."""
+    results = values[start:].astype(np.float64)
+    results[:1] = function.reduce(values[: start + 1], dtype=np.float64)
+    return np.asarray(function.accumulate(results, out=results))
 
 
 def compute_changes(values: Floats, lag: int) -> Floats:
@@ -46,17 +55,28 @@ def compute_rolling_minima(values: Floats, row_count: int) -> Floats:
 
 
 def compute_order_statistics(values: Floats, row_count: int, first_row: int = 0) -> Floats:
-    """Return the minimum, median and maximum of the last `row_count` rows of one series.
+    """Return the minimum, median and maximum of the last `row_count` rows, on a new first axis.
 
     They are 0 before `first_row`.
     """
-    padded = np.concatenate([values[:1].repeat(row_count - 1), values])
-    windows = as_strided(padded, (len(values), row_count), 2 * padded.strides, writeable=False)
-    statistics = np.zeros((3, len(values)), np.float32)
-    for start in range(first_row, len(values), _SORT_CHUNK_ROW_COUNT):
+    padded = np.concatenate([values[..., :1].repeat(row_count - 1, -1), values], -1)
+    windows, statistics = _view_windows(padded, row_count), np.zeros((3, *values.shape), np.float32)
+    for start in range(first_row, values.shape[-1], _SORT_CHUNK_ROW_COUNT):
         chunk = slice(start, start + _SORT_CHUNK_ROW_COUNT)
-        statistics[:, chunk] = np.sort(windows[chunk])[:, [0, row_count // 2, -1]].T
+        ordered = windows[..., chunk, :].copy()
+        ordered.sort()
+        for index, rank in enumerate((0, row_count // 2, -1)):
+            statistics[index, ..., chunk] = ordered[..., rank]
     return statistics
+
+
+def _view_windows(values: Floats, length: int) -> Floats:
+    """Return `sliding_window_view(values, length, -1)`, without its overhead."""
+    values = np.ascontiguousarray(values)
+    shape = *values.shape[:-1], values.shape[-1] + 1 - length, length
+    return np.ndarray(
+        shape, values.dtype, values, 0, (*values.strides[:-1], *[values.itemsize] * 2)
+    )
 
 
 def compute_periodic_means(
@@ -85,9 +105,7 @@ def generate_delayed_rows(
     if (missing_count := newest_count + longest_lag - row_count) > 0:
         padding = np.full((*shape, missing_count), fill_value, np.float32)
         values = np.concatenate([padding, values], -1)
-    values = values[..., -newest_count - longest_lag :]
-    strides = (*values.strides, values.strides[-1])
-    windows = as_strided(values, (*shape, longest_lag + 1, newest_count), strides, writeable=False)
+    windows = _view_windows(values[..., -newest_count - longest_lag :], newest_count)
     indices = longest_lag - np.array(lags, np.intp)
     part_length = _DELAYED_CELL_COUNT // (len(lags) * math.prod(shape) + 1) + 1
     for start in range(0, newest_count, part_length):

@@ -9,7 +9,7 @@ from itertools import product
 import numpy as np
 
 from sparsefed.forecasting.features import Floats, Rows
-from sparsefed.forecasting.rolling import compute_rolling_minima
+from sparsefed.forecasting.rolling import accumulate_from, compute_rolling_minima
 from sparsefed.forecasting.surge.onsets import Values
 from sparsefed.units import HOURS_PER_DAY
 
@@ -82,8 +82,9 @@ class Schedule:
         The prior is how often the device's rises to this load recurred, at any time.
         """
         all_rows = origin_rows + self._first_index
-        sums = np.add.accumulate(np.fmax(np.abs(target), 0), dtype=np.float64)
-        means, due_runs = sums[all_rows] / (all_rows + 1), np.full((len(all_rows), 2), np.nan)
+        start = int(all_rows.min(initial=len(target) - 1))
+        sums = accumulate_from(np.add, np.fmax(np.abs(target), 0), start)[all_rows - start]
+        means, due_runs = sums / (all_rows + 1), np.full((len(all_rows), 2), np.nan)
         for (period, weights), shift in product(_LAG_WEIGHTS.items(), self._shifts):
             lags = self._lags + shift * (period < _DAY_LAGS)
             recent_lags = lags[period - 1 :: period][:recent_count]

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import chain
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -79,7 +79,11 @@ class Series:
     cold_start: "Series | None" = None
     """What the forecasting network reads instead, while the device has a short history."""
     input_offset: int = 0
-    """The number of oldest rows that `channels`, `context`, `bases` and `scales` omit."""
+    """The number of oldest rows that `channels`, `bases` and `scales` omit."""
+
+    def gather_context(self, rows: Rows) -> Floats:
+        """`context` has only the newest rows, whose inputs are valid."""
+        return self.context.take(rows - len(self.latest_values), axis=1)
 
 
 @dataclass(frozen=True)
@@ -171,52 +175,113 @@ def create_training_set(
 
 
 def create_updated_series(
-    design: Design,
-    telemetry: Telemetry,
-    horizon_steps: int,
-    row_count: int,
-    fit: Fit | None,
-    needs_all_inputs: bool = True,
+    design: Design, telemetry: Telemetry, horizon_steps: int, row_count: int, fit: Fit | None
 ) -> tuple[Series, Fit]:
     """Return the series with a fit to the first `row_count` rows, which later outcomes update.
 
     The result for a row depends on no row after it. `fit` is the result of an earlier call, and
-    saves time. With it and without `needs_all_inputs`, the networks' inputs are only
-    valid from `Fit.later_row` on.
+    saves time.
     """
     if fit is None:
         fit, signals, regressors = _fit_rows(design, telemetry, horizon_steps, row_count)
+        regressors = regressors[
+            :, fit.later_row :
+        ].copy()  # The series needs the other rows' memory.
     else:
-        first_row = 0 if needs_all_inputs else fit.later_row
-        fit, signals = _resume_signals(telemetry, horizon_steps, fit, first_row)
-        regressors = design.regression.compute_regressors(signals)
-    start = fit.later_row
-    # The series needs the memory of the other rows.
-    regressors = regressors[:, start - telemetry.row_count :].copy()
-    indices = list_origin_rows(telemetry.values[start:, 0], horizon_steps)
-    weights = np.zeros(regressors.shape[1], np.float32)
-    weights[indices] = compute_row_weights(indices + start - fit.last_row, signals.rows_per_day)
-    later_changes = design.regression.predict_sequentially(
-        signals, regressors, fit.regression, weights, fit.later_changes
+        statistics = fit.statistics
+        signals = create_signals(
+            telemetry, horizon_steps, statistics.scaling, statistics.variability
+        )
+        regressors = design.regression.compute_regressors(
+            signals, telemetry.row_count - fit.later_row
+        )
+    changes, [fit] = _predict_changes(design, telemetry, signals, regressors, [fit])
+    return _predict_series(design, telemetry, signals, changes[0], fit), fit
+
+
+def can_resume(telemetry: Telemetry, horizon_steps: int, fit: Fit) -> bool:
+    """Return whether `fit` has enough rows for `resume_series`."""
+    warm_up_count = _count_warm_up_rows(telemetry, horizon_steps)
+    return not fit.statistics.is_cold and fit.later_row > warm_up_count
+
+
+def resume_series(
+    design: Design, telemetry: Telemetry, horizon_steps: int, fits: Sequence[Fit]
+) -> Iterator[tuple[Series, Fit]]:
+    """Yield the result of `create_updated_series` for `fits` to the same rows at several scales.
+
+    The networks' inputs are only valid from `Fit.later_row` on, which saves most of the time.
+    """
+    start, first_index = fits[0].later_row, _count_warm_up_rows(telemetry, horizon_steps)
+    fits = [_add_phase_totals(telemetry, horizon_steps, fit) for fit in fits]
+    signals = replace(
+        create_signals(telemetry, horizon_steps, *_stack_statistics(fits), start - first_index),
+        first_index=first_index,
+        phase_totals=np.array([fit.phase_totals for fit in fits]).transpose(1, 2, 0, 3),
     )
-    changes = np.concatenate([fit.regression.fold_changes[:start], later_changes])
-    series = _predict_series(design, telemetry, signals, changes, fit)
-    return series, fit._replace(later_changes=later_changes)
+    regressors = design.regression.compute_regressors(signals, telemetry.row_count - start)
+    changes, fits = _predict_changes(design, telemetry, signals, regressors, fits)
+    stacked = _predict_series(design, telemetry, signals, changes, fits[0])
+    arrays = {name: x for name, x in vars(stacked).items() if isinstance(x, np.ndarray)}
+    for index, fit in enumerate(fits):
+        fields: dict[str, Any] = {name: array[..., index, :] for name, array in arrays.items()}
+        yield replace(stacked, scaling=fit.statistics.scaling, **fields), fit
 
 
-def _resume_signals(
-    telemetry: Telemetry, horizon_steps: int, fit: Fit, first_row: int
-) -> tuple[Fit, Signals]:
-    """Return signals that are valid from `first_row` on, and `fit` with the sums that they need."""
-    arguments = telemetry, horizon_steps, fit.statistics.scaling, fit.statistics.variability
+def _count_warm_up_rows(telemetry: Telemetry, horizon_steps: int) -> int:
     rows_per_hour = math.ceil(SECONDS_PER_HOUR / telemetry.interval_seconds)
-    first_index = max(SHORT_TERM_ROW_COUNT + 2 * horizon_steps, rows_per_hour)
-    if fit.statistics.is_cold or first_row <= first_index:
-        return fit, create_signals(*arguments)
-    if fit.phase_totals is None:
-        fit = fit._replace(phase_totals=create_signals(*arguments).sum_moments(first_row))
-    signals = create_signals(*arguments, first_row - first_index)
-    return fit, replace(signals, first_index=first_index, phase_totals=fit.phase_totals)
+    return max(SHORT_TERM_ROW_COUNT + 2 * horizon_steps, rows_per_hour)
+
+
+def _add_phase_totals(telemetry: Telemetry, horizon_steps: int, fit: Fit) -> Fit:
+    if fit.phase_totals is not None:
+        return fit
+    arguments = telemetry, horizon_steps, fit.statistics.scaling, fit.statistics.variability
+    return fit._replace(phase_totals=create_signals(*arguments).sum_moments(fit.later_row))
+
+
+def _stack_statistics(fits: Sequence[Fit]) -> tuple[Scaling, Variability]:
+    """Return the statistics with an axis of scales."""
+    scalings = [fit.statistics.scaling for fit in fits]
+    variabilities = [fit.statistics.variability for fit in fits]
+    units, means, deviations, change_deviations = np.array(
+        [
+            (x.units, x.means, x.deviations, y.change_deviations)
+            for x, y in zip(scalings, variabilities, strict=True)
+        ]
+    ).transpose(1, 2, 0, 3)
+    sizes = np.array([(x.volatility, x.largest_change) for x in variabilities], np.float32)
+    return (
+        Scaling(units, means, deviations, scalings[0].default_target_scale),
+        Variability(change_deviations, sizes[:, :1], sizes[:, 1:]),
+    )
+
+
+def _predict_changes(
+    design: Design, telemetry: Telemetry, signals: Signals, regressors: Floats, fits: Sequence[Fit]
+) -> tuple[Floats, list[Fit]]:
+    """Return the regression's `changes[scale, row]`. `regressors` start at `Fit.later_row`."""
+    start, horizon_steps, count = fits[0].later_row, signals.horizon_steps, regressors.shape[-1]
+    indices = list_origin_rows(telemetry.values[start:, 0], horizon_steps)
+    weights = compute_row_weights(indices + start - fits[0].last_row, signals.rows_per_day)
+    examples = np.zeros((2, len(fits), count))
+    examples[0][:, indices], examples[1][:, indices] = design.regression.create_examples(
+        signals, indices + signals.row_count - count, weights
+    )
+    regressors = regressors.reshape(len(regressors), len(fits), count)
+    changes, updated_fits = np.empty((len(fits), start + count), np.float32), []
+    for index, fit in enumerate(fits):
+        later_changes = design.regression.predict_sequentially(
+            regressors[:, index],
+            examples[:, index],
+            horizon_steps,
+            fit.regression,
+            fit.later_changes,
+        )
+        changes[index, :start] = fit.regression.fold_changes[:start]
+        changes[index, start:] = later_changes
+        updated_fits.append(fit._replace(later_changes=later_changes))
+    return changes, updated_fits
 
 
 def create_series(
@@ -303,8 +368,8 @@ def _assemble_series(
     needs_cold_start: bool,
 ) -> Series:
     target, scales = signals.target, design.compute_scales(signals)
-    offset, distance_count = len(all_forecasts) - len(target), 0
-    forecasts = all_forecasts[offset:]
+    offset, distance_count = all_forecasts.shape[-1] - signals.row_count, 0
+    forecasts = all_forecasts[..., offset:]
 
     def generate_inputs(groups: Sequence[InputGroup]) -> Iterator[Floats]:
         return (values for group in groups for values in group(signals, forecasts, scales))
@@ -312,14 +377,16 @@ def _assemble_series(
     def generate_distances() -> Iterator[Floats]:
         nonlocal distance_count
         for values in generate_inputs(design.distance_groups):
-            distance_count += values.size // len(target)
+            distance_count += values.size // target.size
             yield values
 
-    def stack_inputs(arrays: Iterable[Floats]) -> Floats:
-        stacked = stack_arrays(arrays, len(target))
+    def stack_inputs(arrays: Iterable[Floats], first_index: int = 0) -> Floats:
+        stacked = stack_arrays(arrays, target[..., first_index:].shape)
         return stacked.clip(-INPUT_LIMIT, INPUT_LIMIT, out=stacked)
 
-    context = stack_inputs(chain(generate_distances(), generate_inputs(design.condition_groups)))
+    context = stack_inputs(
+        chain(generate_distances(), generate_inputs(design.condition_groups)), signals.first_index
+    )
     return Series(
         design=design,
         channels=stack_inputs(generate_inputs(design.channel_groups)),

@@ -1,7 +1,8 @@
 """The groups of signals that the regression and the network can read. All are causal.
 
 Everything is in the unit of the standardized columns, so it does not depend on the unit of a file.
-Constant factors bring each signal near the same variance.
+Constant factors bring each signal near the same variance. The last axis is the row. With an axis of
+target scales before it, one pass serves them all: NumPy's overhead dominates a short series.
 """
 
 import math
@@ -52,7 +53,7 @@ class Variability:
     """Of each column's change from row to row, with the shape `[column, 1 or row]`."""
     volatility: float | Floats
     """The root mean square of the target's change over the horizon."""
-    largest_change: float
+    largest_change: float | Floats
 
 
 def fit_variability(columns: Floats, horizon_steps: int) -> Variability:
@@ -105,13 +106,17 @@ class Signals:
         return target
 
     @property
+    def row_count(self) -> int:
+        return int(self.features.columns.shape[-1])
+
+    @property
     def rows_per_hour(self) -> int:
         return min(max(round(self.rows_per_day / HOURS_PER_DAY), 1), HISTORY_ROW_COUNT)
 
     @cached_property
     def floors(self) -> Floats:
         """Of all rows, like `all_changes`."""
-        zero = -self.scaling.means[0, 0] / self.scaling.deviations[0, 0]
+        zero = -self.scaling.means[0] / self.scaling.deviations[0]
         return compute_floors(self.features.all_columns[0], zero)
 
     @cached_property
@@ -121,7 +126,7 @@ class Signals:
 
     @cached_property
     def squared_changes(self) -> Floats:
-        return np.square(self.all_changes[-len(self.target) :])
+        return np.square(self.all_changes[..., -self.row_count :])
 
     @cached_property
     def local_volatilities(self) -> Floats:
@@ -131,9 +136,8 @@ class Signals:
     @cached_property
     def daily_volatilities(self) -> Floats:
         row_count = max(round(self.rows_per_day), 1)
-        return np.sqrt(
-            compute_rolling_means(np.square(self.all_changes), row_count, len(self.target))
-        )
+        squares = np.square(self.all_changes[..., -row_count - self.row_count :])
+        return np.sqrt(compute_rolling_means(squares, row_count, self.row_count))
 
     @cached_property
     def minute_volatilities(self) -> Floats:
@@ -141,11 +145,11 @@ class Signals:
         squares, hour, newest = (
             np.square(self.all_changes),
             self.rows_per_hour,
-            np.s_[-len(self.target) :],
+            np.s_[..., -self.row_count :],
         )
         prior = 10 * self.variability.volatility**2
         sums = compute_phase_sums(squares, hour, self.horizon_steps)[newest]
-        return np.asarray(np.sqrt((sums + prior) / (squares.cumsum()[newest] / hour + prior)))
+        return np.asarray(np.sqrt((sums + prior) / (squares.cumsum(-1)[newest] / hour + prior)))
 
     @cached_property
     def patterns(self) -> list[Floats]:
@@ -158,7 +162,7 @@ class Signals:
     @cached_property
     def periodic_patterns(self) -> list[Floats]:
         """What followed this minute and this time of day."""
-        horizon, hour, row_count = self.horizon_steps, self.rows_per_hour, len(self.target)
+        horizon, hour, row_count = self.horizon_steps, self.rows_per_hour, self.row_count
         target = self._select_newest_days(_DAY_COUNT + 1)[0]
         anomalies = target - compute_rolling_means(target, 2 * hour)
         hourly_changes = compute_changes(compute_rolling_means(target, hour), hour)
@@ -177,7 +181,7 @@ class Signals:
 
         Meetings, lectures and scheduled jobs start and end at fixed minutes.
         """
-        horizon, hour, row_count = self.horizon_steps, self.rows_per_hour, len(self.target)
+        horizon, hour, row_count = self.horizon_steps, self.rows_per_hour, self.row_count
         precursors, rises = self._compute_precursors()
         for part, moments in self._generate_moments(precursors):
             if self.phase_totals is not None:  # One hour of totals replaces all earlier rows.
@@ -191,9 +195,9 @@ class Signals:
             covariances, variances = compute_phase_sums(moments, hour, horizon)
             slopes = (covariances - overall_slopes * variances) / (variances + _PRIOR_HOUR_COUNT)
             precursors[part] *= 3 * slopes
-        stop = len(self.all_changes)
+        stop = self.all_changes.shape[-1]
         hour_counts = np.arange(stop - row_count, stop, dtype=np.float32) / hour + _PRIOR_HOUR_COUNT
-        sums = compute_phase_sums(self.all_changes, hour, horizon)[-row_count:]
+        sums = compute_phase_sums(self.all_changes, hour, horizon)[..., -row_count:]
         return [
             self.mask_long_term(np.divide(5 * sums, hour_counts)),
             np.multiply(self.variability.volatility / 2, rises),
@@ -203,7 +207,7 @@ class Signals:
     def sum_moments(self, stop: int) -> Floats:
         """Return the sums of `schedule_effects` before the row `stop`, by phase of the hour."""
         hour, precursors = self.rows_per_hour, self._compute_precursors()[0]
-        totals = np.empty((2, len(precursors), hour), np.float32)
+        totals = np.empty((2, *precursors.shape[:-1], hour), np.float32)
         for part, moments in self._generate_moments(precursors):
             totals[:, part] = compute_phase_sums(moments[..., :stop], hour, 0)[..., -hour:]
         return totals
@@ -211,15 +215,15 @@ class Signals:
     @cached_property
     def usual_feature_changes(self) -> Floats:
         """Each feature's mean change over the horizon, from this time on earlier days."""
-        horizon, day, row_count = self.horizon_steps, self.rows_per_day, len(self.target)
+        horizon, day, row_count = self.horizon_steps, self.rows_per_day, self.row_count
         changes = compute_changes(self._select_newest_days(_DAY_COUNT + 1)[1:], horizon)
         changes *= 2 / math.sqrt(horizon) / self.variability.change_deviations[1:]
         return compute_periodic_means(changes, day, _DAY_COUNT, horizon, row_count)
 
     def _select_newest_days(self, day_count: int) -> Floats:
         """Return `Features.columns` with at least `day_count` days before them."""
-        row_count = math.ceil(day_count * self.rows_per_day) + self.horizon_steps + len(self.target)
-        return self.features.all_columns[:, -row_count:]
+        row_count = math.ceil(day_count * self.rows_per_day) + self.horizon_steps + self.row_count
+        return self.features.all_columns[..., -row_count:]
 
     def _compute_precursors(self) -> tuple[Floats, Floats]:
         """Return three precursors of each column, and the recent rises of the feature columns."""
@@ -234,12 +238,12 @@ class Signals:
         rises = precursors[1, 1:].copy()
         for values in precursors[1:]:
             values -= compute_rolling_means(values, 288)
-        return precursors.reshape(-1, len(self.target)), rises
+        return precursors.reshape(-1, *self.target.shape), rises
 
     def _generate_moments(self, precursors: Floats) -> Iterator[tuple[slice, Floats]]:
         """Yield parts of `precursors`, with their products with the next change and themselves."""
-        changes = self.all_changes[-len(self.target) :]
-        count = max(_EFFECT_CELL_COUNT // len(changes), 1)
+        changes = self.all_changes[..., -self.row_count :]
+        count = max(_EFFECT_CELL_COUNT // changes.size, 1)
         for start in range(0, len(precursors), count):
             values = precursors[start : start + count]
             earlier = values - compute_changes(values, self.horizon_steps)
@@ -269,10 +273,11 @@ def compute_pattern_regressors(signals: Signals) -> list[Floats]:
 
 def _compute_lagged_means(series: Floats, lag_bounds: tuple[int, ...]) -> list[Floats]:
     """Return the mean over each range of adjacent `lag_bounds`. Earlier rows count as zero."""
-    padding, row_count = lag_bounds[-1], series.shape[1]
-    sums = np.zeros((len(series), padding + row_count))  # float32 would depend on the first row.
-    np.add.accumulate(series, 1, np.float64, out=sums[:, padding:])
-    lagged = [sums[:, padding - lag : padding - lag + row_count] for lag in lag_bounds]
+    padding, row_count = lag_bounds[-1], series.shape[-1]
+    # In float32, the sums would depend on the first row.
+    sums = np.zeros((*series.shape[:-1], padding + row_count))
+    np.add.accumulate(series, -1, np.float64, out=sums[..., padding:])
+    lagged = [sums[..., padding - lag : padding - lag + row_count] for lag in lag_bounds]
     return [
         np.divide(lagged[index] - lagged[index + 1], stop - start, dtype=np.float32)
         for index, (start, stop) in enumerate(pairwise(lag_bounds))

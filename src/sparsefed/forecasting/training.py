@@ -33,7 +33,7 @@ TrainingStep = tuple[Batch, Floats, Floats]
 
 def gather_batch(series: Series, origin_rows: Rows) -> Batch:
     indices = origin_rows - series.input_offset
-    return Batch(gather_windows(series.channels, indices), series.context[:, indices])
+    return Batch(gather_windows(series.channels, indices), series.gather_context(origin_rows))
 
 
 def compute_noise_deviations(input_noise: float) -> tuple[float, float]:

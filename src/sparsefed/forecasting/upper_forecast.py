@@ -35,13 +35,9 @@ class UpperForecaster:
         self._target, self._horizon_steps = target, horizon_steps
         history = target[:history_row_count]
         self._scale = compute_target_scale(history)
-        mean = np.nansum(np.abs(history), dtype=np.float64) / max(len(history), 1)
+        mean = np.fmax(np.abs(history), 0).sum(dtype=np.float64) / max(len(history), 1)
         self._rare_load = min(_RARE_LEVEL * np.float64(self._scale), RARE_FACTOR * mean)
         self._logs = fill_forward(apply_log_scale(target, self._scale))
-        changes = np.abs(compute_changes(self._logs, horizon_steps))
-        # The expected size of the error from each row, up to a constant factor.
-        means = [compute_rolling_means(changes, row_count) for row_count in (6, 72, 2016)]
-        self._spreads = means[0] + means[1] + means[2] / 2 + 1e-20
 
     def list_active_rows(self) -> Rows:
         """Return the origin rows whose outcome is known and not idle. Only those calibrate."""
@@ -53,15 +49,24 @@ class UpperForecaster:
         if len(origin_rows) < _MINIMUM_CALIBRATION_ROW_COUNT:
             return _UNCALIBRATED_FACTOR
         outcomes = self._logs[origin_rows + self._horizon_steps]
-        errors = (outcomes - apply_log_scale(forecasts, self._scale)) / self._spreads[origin_rows]
+        errors = (outcomes - apply_log_scale(forecasts, self._scale)) / self._compute_spreads(
+            origin_rows
+        )
         return float(np.sort(errors)[int(UPPER_QUANTILE * len(errors))].clip(0, _MAXIMUM_FACTOR))
 
     def compute_uppers(self, factor: float, origin_rows: Rows, forecasts: Values) -> Values:
         """Return the upper forecasts, for a `factor` from `fit_factor`."""
-        logs = apply_log_scale(forecasts, self._scale) + factor * self._spreads[origin_rows]
+        logs = apply_log_scale(forecasts, self._scale) + factor * self._compute_spreads(origin_rows)
         uppers: Values = self._scale * invert_log_scale(np.minimum(logs, LOG_LIMIT))
         # The calibration has too few rare loads to rule out that one lasts.
-        loads = np.nan_to_num(self._target[origin_rows])
-        uppers = np.where(loads > self._rare_load, np.maximum(uppers, loads), uppers)
+        loads = self._target[origin_rows]
+        uppers = np.where(loads > self._rare_load, np.fmax(uppers, loads), uppers)
         uppers = limit_forecasts(uppers, self._target, origin_rows, UPPER_PEAK_FACTOR)
         return np.asarray(np.maximum(uppers, forecasts))
+
+    def _compute_spreads(self, origin_rows: Rows) -> Values:
+        """Return the expected size of the error from each row, up to a constant factor."""
+        changes = np.abs(compute_changes(self._logs, self._horizon_steps))
+        count = len(changes) - int(origin_rows.min(initial=len(changes) - 1))
+        means = [compute_rolling_means(changes, length, count) for length in (6, 72, 2016)]
+        return np.asarray((means[0] + means[1] + means[2] / 2 + 1e-20)[origin_rows - len(changes)])

@@ -14,6 +14,7 @@ from sparsefed.forecasting.features import Floats, Rows
 
 # All shifts are natural logarithms.
 _PREFIX_SHIFT, _BYTE_SHIFT = math.log(1000), math.log(8)
+_JUMP = _PREFIX_SHIFT / 2
 _QUANTILES = [0.01, 0.1, 0.5, 0.8, 0.9]
 """The first is for a link that is often idle, whose nights have few nonzero values."""
 _MINIMUM_SHIFT = math.log(250)
@@ -38,6 +39,8 @@ def find_unit_change(
         return None
     logs = np.log(np.abs(values))
     if logs.max() - logs.min() < _MINIMUM_SHIFT:
+        return None
+    if np.abs(logs[1:] - logs[:-1]).max() < 0.99 * _JUMP:  # Every span ends at one.
         return None
     logs -= select_quantiles(logs, [0.5])
 
@@ -97,9 +100,8 @@ def _measure_unit_shift(
 
 def _find_highest_span(logs: Floats, penalty: float) -> Span:
     """Return the span between two jumps, or ends, that is most clearly in a smaller unit."""
-    threshold = jump = _PREFIX_SHIFT / 2
-    steps = logs[1:] - logs[:-1]
-    jump_indices = np.flatnonzero(np.abs(steps) > jump)
+    threshold, steps = _JUMP, logs[1:] - logs[:-1]
+    jump_indices = np.flatnonzero(np.abs(steps) > _JUMP)
     bounds = np.concatenate([[0], jump_indices + 1, [len(logs)]])
     is_start = np.concatenate([[True], steps[jump_indices] > 0, [False]])
     for _ in range(2):  # The second pass has the threshold midway between the two units.

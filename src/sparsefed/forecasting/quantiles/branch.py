@@ -1,6 +1,8 @@
 """The quantile branch's forecasts, from inputs that do not depend on a version."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from itertools import count
 
 import numpy as np
 
@@ -13,8 +15,8 @@ from sparsefed.forecasting.quantiles.statistics import (
     Doubles,
     Statistics,
     TargetScales,
-    compute_statistics,
     list_distinct_inputs,
+    list_statistics,
 )
 from sparsefed.telemetry.measurements import Telemetry, apply_log_scale
 
@@ -34,16 +36,30 @@ class BranchInputs:
     def from_telemetry(
         cls, telemetry: Telemetry, rows: Rows, horizon_steps: int, target_scales: TargetScales
     ) -> "BranchInputs":
-        return cls.from_statistics(
-            compute_statistics(telemetry, rows, horizon_steps, target_scales),
-            len(telemetry.columns),
-        )
+        loss_scale, own_scale = target_scales
+        return cls.list_by_scale(telemetry, rows, horizon_steps, [loss_scale], own_scale)[0]
 
     @classmethod
-    def from_statistics(cls, statistics: Statistics, column_count: int) -> "BranchInputs":
-        outputs, features = apply_pretrained_network(statistics.inputs)
-        distinct_inputs = statistics.inputs[list_distinct_inputs(column_count)]
-        return cls(replace(statistics, inputs=np.vstack([features, distinct_inputs])), outputs)
+    def list_by_scale(
+        cls,
+        telemetry: Telemetry,
+        rows: Rows,
+        horizon_steps: int,
+        loss_scales: Sequence[float],
+        own_scale: float,
+    ) -> list["BranchInputs"]:
+        """Return the inputs for each of `loss_scales`, from one pass through the network."""
+        statistics = list_statistics(telemetry, rows, horizon_steps, loss_scales, own_scale)
+        inputs = (
+            np.hstack([x.inputs for x in statistics]) if statistics[1:] else statistics[0].inputs
+        )
+        outputs, features = apply_pretrained_network(inputs)
+        inputs = np.vstack([features, inputs[list_distinct_inputs(len(telemetry.columns))]])
+        parts = (slice(start, start + len(rows)) for start in count(0, len(rows)))
+        return [
+            cls(replace(each, inputs=inputs[:, part]), outputs[:, part])
+            for each, part in zip(statistics, parts, strict=False)
+        ]
 
     def select_rows(self, indices: slice | Rows) -> "BranchInputs":
         old = self.statistics

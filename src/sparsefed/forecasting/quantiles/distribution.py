@@ -7,13 +7,13 @@ import numpy as np
 from sparsefed.forecasting.features import LOG_LIMIT, Floats
 from sparsefed.forecasting.quantiles.correction import compute_level_logits
 from sparsefed.forecasting.quantiles.outputs import LEVEL_LOGITS
+from sparsefed.forecasting.quantiles.small_changes import SmallChanges
 from sparsefed.forecasting.quantiles.statistics import Doubles
 from sparsefed.forecasting.schedule import FORECAST_PROBABILITY
 from sparsefed.forecasting.surge.shared_network import apply_sigmoid
 from sparsefed.telemetry.measurements import apply_log_scale, invert_log_scale
 
 _MINIMUM_GAP = 1e-4
-RECENT_LAGS = np.arange(12)[:, None]
 
 
 @dataclass(frozen=True)
@@ -32,8 +32,7 @@ class Distribution:
     """The lowest and the highest quantile of each row."""
     job_loads: Doubles | float = -np.inf
     """The target at the horizon reaches these with at least `FORECAST_PROBABILITY`."""
-    recent_loads: Floats | None = None
-    """The target `RECENT_LAGS` before each row."""
+    small_changes: SmallChanges | None = None
 
     def correct(self, terms: Floats | None) -> "Distribution":
         """Return the distribution with the `terms` of a correction, if there are any."""
@@ -43,7 +42,7 @@ class Distribution:
         """Return `[horizon or next row, probability, row]`, in the target's unit."""
         knots, logits = self._extend_tails()
         values = np.log(probabilities / (1 - probabilities))
-        changes = np.stack([_interpolate(value, logits, knots) for value in values], axis=1)
+        changes = _interpolate(values[:, None], logits, knots)
         logs = self.levels + self.spreads * np.sinh(changes.clip(-30, 30))
         loads = self.target_scale * invert_log_scale(logs.clip(-LOG_LIMIT, LOG_LIMIT))
         loads = np.asarray(loads.clip(*self.bounds))
@@ -53,11 +52,17 @@ class Distribution:
 
     def compute_exceedances(self, capacity: float) -> Floats:
         """Return the probability that the target exceeds `capacity` at the horizon."""
-        log_capacity = apply_log_scale(np.array(capacity), self.target_scale)
-        limits = np.arcsinh((log_capacity - self.levels) / self.spreads)
-        values = apply_sigmoid(-_interpolate(limits, *self._extend_tails())[0].astype(np.float32))
-        if self.recent_loads is not None:
-            values *= _compute_excess_shares(self.recent_loads, capacity)
+        knots, logits = self._extend_tails()
+
+        def compute_tails(loads: Doubles) -> Floats:
+            changes = (apply_log_scale(loads, self.target_scale) - self.levels) / self.spreads
+            values = _interpolate(np.arcsinh(changes)[None], knots[:1], logits[:1])[0, 0]
+            return apply_sigmoid(-values.astype(np.float32))
+
+        values = compute_tails(np.array(capacity))
+        if self.small_changes:
+            deviations = self.spreads * self.target_scale * np.exp(np.abs(self.levels))
+            self.small_changes.correct_exceedances(values, capacity, deviations, compute_tails)
         return np.where(self.job_loads > capacity, values.clip(min=FORECAST_PROBABILITY), values)
 
     def _extend_tails(self) -> tuple[Doubles, Doubles]:
@@ -73,22 +78,15 @@ class Distribution:
         )
 
 
-def _compute_excess_shares(loads: Floats, capacity: float) -> Floats:
-    """Return the share of a continuous distribution's mass above `capacity` that exceeds it.
-
-    A shaped link repeats one load exactly, and such a distribution puts much of that load above it.
-    """
-    limit = np.float32(min(capacity, float(np.finfo(np.float32).max)))
-    counts = 1 + (loads > limit).sum(axis=0)
-    repeat_counts = np.maximum((loads == limit).sum(axis=0) - 1, 0) * (loads[0] <= limit)
-    return np.asarray(counts / (counts + repeat_counts), np.float32)
-
-
 def _interpolate(values: Doubles, abscissas: Doubles, ordinates: Doubles) -> Doubles:
-    """Interpolate along axis 1, and continue the outer segments."""
-    indices = (abscissas < values).sum(axis=1, keepdims=True).clip(1, abscissas.shape[1] - 1)
+    """Return `[set, value, row]` for `values[value, row]` and points `[set, point, row]`.
+
+    The outer segments continue.
+    """
+    indices = 1 + np.add.reduce(abscissas[:, None, 1:-1] < values[:, None], 2)
+    sets, rows = np.arange(len(abscissas))[:, None, None], np.arange(abscissas.shape[2])
     left, right, low, high = (
-        np.take_along_axis(points, indices - offset, axis=1)[:, 0]
+        points[sets, indices - offset, rows]
         for points in (abscissas, ordinates)
         for offset in (1, 0)
     )

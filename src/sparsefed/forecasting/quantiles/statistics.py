@@ -54,7 +54,7 @@ class _RunningSums:
 
     def __init__(self, values: NDArray[np.number | np.bool_]) -> None:
         self._sums = np.zeros((*values.shape[:-1], values.shape[-1] + 1))
-        np.add.accumulate(values, axis=-1, dtype=np.float64, out=self._sums[..., 1:])
+        np.add.accumulate(values, -1, np.float64, self._sums[..., 1:])
 
     def compute_means(self, rows: Rows, counts: int | Rows = LONG_ROW_COUNT) -> Doubles:
         """Return the mean of the last `counts` values at each of `rows`, or of as many as exist."""
@@ -62,6 +62,14 @@ class _RunningSums:
         stops = np.maximum(rows + 1, starts)  # With the shape of `starts`.
         sums = self._sums.take(stops, -1) - self._sums.take(starts, -1)
         return np.asarray(sums / (stops - starts))
+
+    def compute_all_means(self, first_row: int, count: int) -> Doubles:
+        """Return `compute_means` of every row from `first_row` on, without gathering."""
+        start, row_count = max(first_row, count), self._sums.shape[-1] - 1
+        means = self._sums[..., first_row + 1 :].copy()
+        means[..., start - first_row :] -= self._sums[..., start + 1 - count : -count]
+        means /= np.minimum(np.arange(first_row + 1.0, row_count + 1), count)
+        return means
 
 
 class LogTarget:
@@ -237,9 +245,8 @@ def _compute_reversions(
 
     def generate_predictors() -> Iterator[Doubles]:
         yield _delay(logs, 1) - logs
-        all_rows = np.arange(first_row, first_row + logs.shape[1])
         for row_count in (6, 36, 288):
-            yield target.log_sums.compute_means(all_rows, row_count) - logs
+            yield target.log_sums.compute_all_means(first_row, row_count) - logs
         yield _compute_phase_means(target.logs, day, 7, horizon_steps, first_row) - logs
         yield _compute_phase_means(target.changes, day, 7, horizon_steps, first_row)
         yield _compute_phase_means(target.changes, max(day // 24, 1), 48, horizon_steps, first_row)

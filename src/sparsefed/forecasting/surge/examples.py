@@ -62,7 +62,7 @@ class Examples:
     def gather_inputs(self, rows: Rows, anomaly_gain: float = _ANOMALY_GAIN) -> Floats:
         """Return `inputs[input, sample]`: the onset inputs, the forecast's context and a window."""
         series, lags, gain = self.series, _CHANGE_WINDOW_LAGS, 1.0
-        context = series.context.take(rows - series.input_offset, axis=1)
+        context = series.gather_context(rows)
         if series.design.has_surge_anomalies:
             context[: series.distance_count] *= _DISTANCE_GAIN
             lags, gain = _ANOMALY_WINDOW_LAGS, anomaly_gain
@@ -106,10 +106,10 @@ def create_examples(
         _generate_onset_rates(loads, past_onsets, series, count),
     )
     clipped_arrays = (array.clip(-INPUT_LIMIT, INPUT_LIMIT) for array in arrays)
-    inputs = stack_arrays(clipped_arrays, count, "float16")  # The agent's largest array.
+    inputs = stack_arrays(clipped_arrays, (count,), "float16")  # The agent's largest array.
     channels = series.channels[:, -count:]
     if series.design.has_surge_anomalies:
-        channels = stack_arrays(_generate_anomalies(loads, series, count), count)
+        channels = stack_arrays(_generate_anomalies(loads, series, count), (count,))
     if labelled_rows is None:
         labelled_rows = list_fitted_rows(series.design, target, horizon)
     return Examples(series, margin, inputs, channels, is_onset, labelled_rows, first_row)
