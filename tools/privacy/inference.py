@@ -52,7 +52,7 @@ def main() -> None:
     columns = [data.series.telemetry.values[:, 1] for data in dataset.training_sets]
     labels = np.log([np.nanmean(columns[index]) + 0.1 for index in indices])
     folds, size = indices % FOLD_COUNT, federation.manifest.shell_bounds[1]
-    for day in (0, 0.07):
+    for day in (0, 0.035):
         federation.run_until(day)
         weights = federation._compute_weights(federation.version)[:size]
         changes = np.array([federation._train(128, rank, weights) for rank in ranks])

@@ -10,12 +10,13 @@ import math
 import msgspec
 from msgspec.structs import replace
 
+from sparsefed.budget.regularization import has_room_for_more_steps, is_tuned_forecaster
 from sparsefed.budget.settings import Settings
 from sparsefed.compression.update import Compression
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.privacy import YEAR_DAY_COUNT, YEAR_SECONDS
 
-VERSION_COUNT = 64
+VERSION_COUNT = 32
 RECOMMENDED_DEVICE_COUNT = 10_000
 """In a smaller fleet, noise takes most of what training could add."""
 MAXIMUM_COHORT_SIZE = 5_000
@@ -27,9 +28,11 @@ _MAXIMUM_INITIAL_SHARE = 0.5
 _WINDOW_SHARE = 1 / 12
 """Of a year. It has several turns of each device, and tolerates downtime in the device's year."""
 _DAILY_VERSION_COUNT = 8
+_STEP_COUNT = 48  # A device trains only once.
 _DEFAULT_RECIPE_VALUES = {
     "norm_bound": 0.02,
-    "server_rate": 1.0,
+    "server_rate": 1.2,
+    "rate_decay_versions": 30.0,
     "downlink_shares": (0.4, 0.0, 0.0),
 }
 
@@ -74,6 +77,9 @@ def derive_private_settings(settings: Settings, manifest: Manifest, device_count
         return settings
     recipe = settings.get_recipe()
     defaults = {k: value for k, value in _DEFAULT_RECIPE_VALUES.items() if not recipe.is_set(k)}
+    has_room = is_tuned_forecaster(manifest) and has_room_for_more_steps(manifest, device_count)
+    if has_room and not recipe.is_set("step_count"):
+        defaults["step_count"] = _STEP_COUNT
     recipe = replace(
         recipe,
         maximum_shell_count=1,

@@ -34,7 +34,7 @@ def regularize_recipe(recipe: Recipe, manifest: Manifest, fleet_size: int) -> Re
         rate = _BASE_LEARNING_RATE * min(noise, 1) ** _LEARNING_RATE_EXPONENT
         rate = max(rate * min(fleet_size / _LARGE_FLEET_SIZE, 1), _MINIMUM_LEARNING_RATE)
         changes |= {"learning_rate": rate, "norm_bound": _FORECASTER_NORM_BOUND}
-        if _has_room_for_more_steps(manifest, fleet_size):
+        if has_room_for_more_steps(manifest, fleet_size):
             changes["step_count"] = 2 * recipe.step_count
     elif "forecaster" not in manifest.attributes:
         changes["server_rate"] = _OWN_MODEL_SERVER_RATE
@@ -60,7 +60,7 @@ def is_tuned_forecaster(manifest: Manifest) -> bool:
     return manifest.attributes.get("forecaster_format") in _TUNED_FORECASTER_FORMATS
 
 
-def _has_room_for_more_steps(manifest: Manifest, fleet_size: int) -> bool:
+def has_room_for_more_steps(manifest: Manifest, fleet_size: int) -> bool:
     return (
         fleet_size >= _LARGE_FLEET_SIZE
         and manifest.parameter_count <= _SMALL_PARAMETER_COUNT

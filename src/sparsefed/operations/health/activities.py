@@ -144,7 +144,7 @@ ACTIVITIES = {
         "with sharing none",
         "It gets every version, and sends no update and no report, as its enrollment or its site "
         "demands.",
-        "To train, enroll some devices with '--sharing updates', at sites that allow it.",
+        "Only devices and sites with '--sharing updates' train.",
         Severity.NOTICE,
     ),
     Activity.PRIVACY_MISMATCH: ActivityRow(
