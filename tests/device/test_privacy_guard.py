@@ -130,6 +130,14 @@ def test_site_setting_outlasts_a_reboot_and_can_end(start_fleet, monkeypatch):
     assert count_acknowledgements(device) >= 1
 
 
+def test_refusal_of_a_revoked_unit_does_not_end_the_site_setting(start_fleet, monkeypatch):
+    _, [device] = start_fleet()
+    replace_credential(device, site_sharing="none")
+    force_replies(monkeypatch, reason=Reason.REVOKED)
+    run_hours([device], 2.5)
+    assert [check_in.shares_nothing for check_in in list_messages(device, CheckIn)] == [True] * 3
+
+
 def test_device_sends_one_sample_from_the_operating_system(start_private_fleet):
     coordinator, devices = start_private_fleet(tiers=(128, 512))
     assert devices[0].runner._privacy._random_source is os.urandom
@@ -162,8 +170,9 @@ def test_size_and_time_of_the_upload_do_not_depend_on_training(start_private_fle
     assert len(captures) == 1
 
 
-def test_refused_sample_is_sent_again_as_it_is(start_private_fleet):
-    _, [late, other] = start_private_fleet(tiers=(512, 512))
+@pytest.mark.parametrize("side", [124, 800], ids=["residual_file", "residual_log"])
+def test_refused_sample_is_sent_again_as_it_is(start_private_fleet, side):
+    _, [late, other] = start_private_fleet(tiers=(128, 128), side=side)
     while late.agent.updates.pending is None:
         late.run_step()
     late.reboot(2 * SECONDS_PER_HOUR)

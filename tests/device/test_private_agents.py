@@ -12,6 +12,7 @@ from sparsefed.device.state.origin import discard_copied_meter
 from sparsefed.errors import InputError
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
+from tests.operations.test_privacy_commands import read_dashboard
 from tests.support.devices.device_doubles import MassObserver
 from tests.support.devices.device_processes import (
     EVERY_SECOND,
@@ -56,5 +57,6 @@ def test_real_agents_spend_one_sample_and_no_copy_or_command_renews_it(tmp_path)
         assert "local, epsilon 8; a device has one update in its life" in cluster.read_output(
             "status"
         )
+        assert "epsilon 8" in read_dashboard(cluster)
         with pytest.raises(InputError, match="only a new cluster"):
             cluster.client.update_settings(privacy_epsilon=None)

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from sparsefed.coordinator.devices.erasure import compute_pseudonym
+from sparsefed.errors import InputError
 from sparsefed.operations.backup.archive import read_archive
 from sparsefed.protocol.credentials import load_bootstrap, load_credential
 from sparsefed.protocol.messages import Reason, Verdict
@@ -78,6 +79,8 @@ def test_site_without_sharing_stores_no_report_and_refuses_updates(cluster, devi
         assert (record.error_report, record.surge_report, record.faults) == (None, None, 0)
     [credential] = cluster.client.enroll_devices([("d", "Oslo", 128)])
     assert (credential.sharing, credential.site_sharing) == ("updates", "none")
+    with pytest.raises(InputError, match="Before the rename"):
+        cluster.client.enroll_devices([("d", "Christiania", 128)], rename_sites=True)
 
 
 def test_restore_keeps_a_later_sharing_none(cluster, devices, tmp_path):

@@ -24,7 +24,6 @@ from sparsefed.device.meter import BudgetExhaustedError, WireMeter, generate_sav
 from sparsefed.device.metered_socket import estimate_wire_bytes
 from sparsefed.device.models.peers import Peers
 from sparsefed.device.privacy.guard import PrivacyGuard
-from sparsefed.device.privacy.randomizer import RandomSource
 from sparsefed.device.reporter import Reporter
 from sparsefed.device.routing.announcements import AnnouncedAddresses
 from sparsefed.device.schedule import ContactSchedule, compute_affordable_seconds
@@ -88,7 +87,7 @@ class Runner:
         seed: int | None = None,
         renewal: CredentialRenewal | None = None,
         address_storage: StateStorage | None = None,
-        random_source: RandomSource = os.urandom,
+        random_source: Callable[[int], bytes] = os.urandom,
         peers: Peers | None = None,
         default_runner: "Runner | None" = None,
     ) -> None:

@@ -517,6 +517,11 @@ class _EnrollmentBatch:
             shares_nothing=self._shares_nothing(device),
         )
         if row.site != (earlier := device.record.enrollment).site:
+            if is_rename and self._is_unshared(earlier.site) and not self._is_unshared(row.site):
+                raise InputError(
+                    f"the site {earlier.site!r} has sharing none. Before the rename, run "
+                    f"'sparsefed configure --sharing none --site' with {row.site!r}"
+                )
             record = record.replace_enrollment(
                 location_digest=_compute_location(earlier, row.site, is_rename),
                 has_moved=earlier.has_moved or not is_rename,
@@ -527,6 +532,9 @@ class _EnrollmentBatch:
             self._keyed_records[device.number] = record
         self._change_record(device, record)
         self._issue_secret(device.number, record)
+
+    def _is_unshared(self, site: str) -> bool:
+        return site in self._view.sites and self._view.sites[site].sharing == "none"
 
     def _shares_nothing(self, device: StoredDevice | None) -> bool:
         if self._sharing is None:

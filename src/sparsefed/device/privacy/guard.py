@@ -24,14 +24,13 @@ from sparsefed.device.agent import Agent
 from sparsefed.device.host import Host
 from sparsefed.device.observer import Observer
 from sparsefed.device.privacy.allowance import Allowance
-from sparsefed.device.privacy.randomizer import RandomSource, randomize_change
 from sparsefed.device.state.state_files import load_record, write_state
 from sparsefed.device.state.storage import StateStorage
 from sparsefed.device.state.updates import UpdateStore
 from sparsefed.device.trainer import Trainer
 from sparsefed.model.fixed_point import SCALE
 from sparsefed.protocol.credentials import Credential
-from sparsefed.protocol.messages import Assignment, CheckIn, Reply, UpdateHeader, Verdict
+from sparsefed.protocol.messages import Assignment, CheckIn, Reason, Reply, UpdateHeader, Verdict
 from sparsefed.protocol.privacy import compute_sample_magnitude, encode_epsilon, restrict_check_in
 
 SITE_SHARING_FILE_NAME = "site-sharing"
@@ -54,7 +53,7 @@ class PrivacyGuard:
         host: Host,
         observer: Observer,
         site_storage: StateStorage | None = None,
-        random_source: RandomSource = os.urandom,
+        random_source: Callable[[int], bytes] = os.urandom,
     ) -> None:
         self._credential = credential
         self._host = host
@@ -110,7 +109,10 @@ class PrivacyGuard:
         """Call it before the agent saves the verdict."""
         if self._allowance and reply.verdict is Verdict.SUPERSEDED:
             self._allowance.count_sample()
-        if isinstance(message, CheckIn) and reply.identity is None:
+        # The other replies can lack the setting. An erased unit has no site.
+        has_setting = isinstance(message, CheckIn) and not message.model_id
+        has_setting &= reply.identity is None and reply.reason is not Reason.REVOKED
+        if has_setting or reply.site_shares_nothing:
             self._site = _SiteRecord(reply.site_shares_nothing)
             if self._site != self._saved_site:
                 write_state(self._site_storage, SITE_SHARING_FILE_NAME, self._site)
@@ -120,6 +122,9 @@ class PrivacyGuard:
         self, agent: Agent, trainer: Trainer, reply: Reply, should_continue: Callable[[], bool]
     ) -> None:
         """Like `Agent.train`, but the update is a new sample, a refused one, or none at all."""
+        # Its imports take 0.4 MB, which the smallest tier does not have to spare.
+        from sparsefed.device.privacy.randomizer import randomize_change
+
         allowance, epsilon = self._allowance, self._credential.privacy_epsilon
         if not (allowance and epsilon and reply.assignment):
             raise ValueError("create_update needs an enrollment with an epsilon, and an assignment")
