@@ -78,6 +78,7 @@ async def test_gate_withholds_a_version_that_harms_one_tier_and_promotes_a_later
     for device in harness.devices:
         device.error_percent = 97
     record = await run_until(harness, lambda record: record.promoted_count)
+    assert record.history[-1].rollout.elapsed_seconds >= 16 * 3_600
     # The routes have led through the candidate, so its promotion needs no backward part.
     reply = await (device := harness.devices[3]).check_in()
     assert all(part.to_version > part.from_version for part in reply.parts)

@@ -4,7 +4,7 @@
 
 Run the cases `trained` and `shuffled` first. They save weights that the others publish as versions.
 
-  harmful  Weights from shuffled targets, then ones that harm only the widest tier. The operator
+  harmful  Weights that harm only the widest tier, then ones from shuffled targets. The operator
            starts a rollout of each, and the gate offers each by itself.
   better   The operator rolls out the trained weights over partly trained ones.
   faulty   70% of the devices send constant updates for half a day, without an operator.
@@ -52,7 +52,7 @@ _FAULT_KEYS = [
 CASES = {
     "trained": _TRAINING_KEYS,
     "shuffled": _TRAINING_KEYS,
-    "harmful": [*_FLEET_KEYS, "days=0.6"],
+    "harmful": [*_FLEET_KEYS, "days=0.8"],
     "better": [*_FLEET_KEYS, "days=0.55"],
     "faulty": [*_FLEET_KEYS, *_FAULT_KEYS, "fleet.faulty_end_day=0.62", "days=0.65"],
 }
@@ -90,7 +90,7 @@ def run_script(client: OperatorClient, case: str, directory: Path) -> Iterator[N
         start, widest = client.get_manifest().shell_bounds[-2], trained.copy()
         noise = np.random.default_rng(0).normal(0, _OUTER_SHELL_NOISE, len(trained) - start)
         widest[start:] = noise.round()
-        for lattice in np.load(directory / "shuffled.npy"), widest:
+        for lattice in widest, np.load(directory / "shuffled.npy"):
             count = len(client.get_rollouts().history)
             client.start_rollout((yield from publish(lattice)))
             yield from wait_until(lambda status, count=count: len(status.history) >= count + 2)

@@ -29,6 +29,8 @@ OPERATOR_TIMEOUT_SECONDS = 7.0 * SECONDS_PER_DAY
 
 # No device uses an automatic candidate before its promotion.
 _AUTOMATIC_STEPS = 0.0, 100.0
+# A head that recovers from a harm can seem equal for hours. This spans some busy ones.
+_STEP_SECONDS_AFTER_ABORT = 16.0 * SECONDS_PER_HOUR
 _LOOKS_PER_STEP = 8
 _MAXIMUM_LOOK_SECONDS = 900.0
 # Each candidate costs a device one split download and one copy on flash.
@@ -108,7 +110,9 @@ def decide_rollouts(view: ClusterView, sample: Sequence[DeviceRecord]) -> Rollou
         last.rollout.candidate_version if last and is_aborted else None,
     ):
         return replace(record, due_time=time + _CHECK_SECONDS)
-    rollout = create_rollout(view, record.serving_version, view.head.version, _AUTOMATIC_STEPS)
+    seconds = _STEP_SECONDS_AFTER_ABORT if is_aborted else DEFAULT_STEP_SECONDS
+    versions = record.serving_version, view.head.version
+    rollout = create_rollout(view, *versions, _AUTOMATIC_STEPS, seconds)
     return transitions.start_rollout(record, replace(rollout, is_automatic=True))
 
 
@@ -155,7 +159,8 @@ def _decide_step(view: ClusterView, rollout: Rollout, sample: Sequence[DeviceRec
     if cause := describe_harm(evidence):
         return finish(Outcome.ABORTED, cause)
     report_seconds = _TIMEOUT_PERIODS * _get_period_seconds(view) + _get_row_seconds(view)
-    timeout_seconds = max(_TIMEOUT_STEPS * rollout.step_seconds, report_seconds)
+    step_seconds = _TIMEOUT_STEPS * min(rollout.step_seconds, DEFAULT_STEP_SECONDS)
+    timeout_seconds = max(step_seconds, rollout.step_seconds, report_seconds)
     has_timed_out = rollout.elapsed_seconds >= timeout_seconds
     is_proven = evidence.is_representative and all(e.is_acceptable for e in evidence.estimates)
     is_proven &= rollout.step_index > 0 or not evidence.is_quiet
