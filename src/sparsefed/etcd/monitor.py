@@ -260,7 +260,15 @@ class MemberMonitor:
                 return cause
             is_connected = self.has_voted and not self._disconnected_names and cause is None
             is_connected &= not self._is_copy_pending
-            await (self._poll_connected_member() if is_connected else asyncio.sleep(POLL_SECONDS))
+            if not is_connected:
+                await asyncio.sleep(POLL_SECONDS)
+            elif (
+                not await self._poll_connected_member()
+                # Another read would only time out too, and prolong the outage.
+                and await self._exchange.is_cold_start_requested()
+                and self._is_quorum_stopped(StopCause.COLD_START)
+            ):
+                return StopCause.COLD_START
 
     def _is_quorum_stopped(self, cause: StopCause) -> bool:
         """Return whether too few members are running for any election to succeed."""
@@ -268,8 +276,11 @@ class MemberMonitor:
         waiting_count = sum(map(_is_waiting, reports))
         return cause is StopCause.COLD_START and 2 * waiting_count > len(reports)
 
-    async def _poll_connected_member(self) -> None:
-        """Return when the member has lost its quorum or got a copy. No other member is asked."""
+    async def _poll_connected_member(self) -> bool:
+        """Return True once the member has got a copy, or False once it has lost its quorum.
+
+        No other member is asked.
+        """
         seconds = HEALTHY_POLL_SECONDS
         with suppress(MetadataUnavailableError):
             while True:
@@ -277,11 +288,12 @@ class MemberMonitor:
                 await asyncio.sleep(seconds)
                 await self._check_member()
                 if self._is_copy_pending:
-                    return
+                    return True
                 is_idle = self._revision <= idle_revision
                 seconds = IDLE_POLL_SECONDS if is_idle else HEALTHY_POLL_SECONDS
                 self._exchange.excluded_names = frozenset()
         self._node.set_etcd_unready_reason("waiting for a metadata quorum")
+        return False
 
     async def _find_stop_cause(self) -> StopCause | None:
         self._refresh_progress()

@@ -96,6 +96,7 @@ class Gateway:
         )
         self.pacer = self._admission.pacer
         self._metrics = RequestMetrics(context.cache_directory)
+        self._last_warning = "", 0
         self._rejections = RejectionCounter(get_rejection_directory(context.cache_directory))
         self._requests: dict[HttpConnection, _Request] = {}
         self._credential_request_count = 0
@@ -345,7 +346,10 @@ class Gateway:
             case DecodeError() | ConnectionError() | TimeoutError():
                 return HTTPStatus.BAD_REQUEST
             case MetadataUnavailableError() | BlobUnavailableError() | RetryLaterError():
-                _logger.warning("request_unavailable", error=str(error))
+                # An outage fails thousands of requests a second, each with the same error.
+                if (warning := (str(error), int(time.monotonic()))) != self._last_warning:
+                    self._last_warning = warning
+                    _logger.warning("request_unavailable", error=str(error))
                 return HTTPStatus.SERVICE_UNAVAILABLE
         _logger.error("request_failed", exc_info=error)
         return HTTPStatus.INTERNAL_SERVER_ERROR
