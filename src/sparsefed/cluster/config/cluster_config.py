@@ -215,6 +215,8 @@ def parse_config(fields: dict[str, Any]) -> ClusterConfig:
 def save_config(config: ClusterConfig) -> None:
     fields = msgspec.to_builtins(config, enc_hook=str)
     del fields["directory"]
+    # Nodes of an earlier release, as in a benchmark, refuse a switch that they do not know.
+    fields["settings"] = {k: v for k, v in fields["settings"].items() if v is not False}
     content = msgspec.toml.encode(_omit_none(fields))
     write_output(config.directory / CONFIG_FILE_NAME, [content], keeps_owner=True)
 

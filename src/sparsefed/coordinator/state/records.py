@@ -140,6 +140,8 @@ class Control(Record, frozen=True):
     """The `surges.AlarmSums.device_limit` with which `alarm_curve` was computed."""
     interval_seconds: int = 0
     """The median of the devices' row intervals. 0: none has reported one."""
+    unused_release: int = 0
+    """Keeps the array's positions, which the operator API shares with 0.3.1."""
     models: ModelRegistry = ModelRegistry()
     model_id: int = DEFAULT_MODEL_ID
     """Of the model that `settings`, `plan` and the observations belong to."""
