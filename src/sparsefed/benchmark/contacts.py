@@ -1,6 +1,7 @@
 """Open-loop contacts of a load generator process. Arrivals and results are rows of arrays."""
 
 import asyncio
+import sys
 import threading
 import time
 from collections.abc import Sequence
@@ -15,6 +16,7 @@ from sparsefed.benchmark.client import Arrival, ContactResult, Endpoints, Replay
 from sparsefed.benchmark.device_table import DEVICE_DTYPE, Rows, decode_device, encode_device
 from sparsefed.protocol.messages import Assignment, Identity
 
+_TOLERATED_DELAY_SECONDS = 0.25
 ARRIVAL_DTYPE = np.dtype(
     [
         ("device", DEVICE_DTYPE),
@@ -108,6 +110,7 @@ class ContactRunner:
     async def _dispatch(self, arrivals: Rows) -> None:
         times = (arrivals["time"] - time.time() + time.monotonic()).tolist()
         options = arrivals[list(Arrival._fields[2:])].tolist()
+        late_seconds = 0.0
         try:
             async with asyncio.TaskGroup() as group:
                 for row, arrival_time, items in zip(
@@ -115,10 +118,14 @@ class ContactRunner:
                 ):
                     if (seconds := arrival_time - time.monotonic()) > 0:
                         await asyncio.sleep(seconds)
+                    late_seconds = max(late_seconds, time.monotonic() - arrival_time)
                     device = decode_device(row, self._model)
                     group.create_task(self._run_contact(Arrival(device, arrival_time, *items)))
         except ExceptionGroup as errors:
             raise errors.exceptions[0] from None
+        if late_seconds > _TOLERATED_DELAY_SECONDS:
+            message = f"a load process started a contact {late_seconds:.1f} s late"
+            print(f"{message}, which counts as latency; use more cores", file=sys.stderr)
 
     async def _run_contact(self, arrival: Arrival) -> None:
         def get_payload(assignment: Assignment) -> bytes:
