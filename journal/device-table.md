@@ -23,13 +23,30 @@ targets need. LMDB's pages split as records grow, and leave a node 0.8 GiB. Its 
 crashes the process or shows an older copy of a record with a valid checksum; this was not tried. Slots have no pointers between records.
 
 - **Atomic batches** need a redo journal, and **snapshots** an undo file. Readers take no lock. `kill_writers.py`, one run: 1,199 kills in 21,104 batches,
-  29,412 reads and 4,395 snapshots, all exact. Another 285 snapshots failed, because a kill had cut an undo record. They are repeated.
+  29,412 reads and 4,395 snapshots, all exact. Another 285 snapshots failed, because a kill had cut an undo record. Since shared memory has the size of the
+  complete ones, none of 1,151 failed in 237 kills.
 - **No boot ID and no fsync.** A restored disk image has the same boot ID and mixed pages. The header has the sum of all row checksums instead, which the first
   process verifies in 0.7 s.
 - **Large folios.** The first version loaded chunks with one write each. Linux then cached the file in large folios, and ext4 took 32 µs for each later write, instead of
   3.7 µs after writes of 64 KiB (one run, busy machine).
-- **Not detected at once:** a disk that loses the writes of both a row and its slot while the node runs. The record is then valid but old, until a snapshot or a start compares the digest.
-  Only [a loss that Linux reports](bugs/table-writeback-error.md) is.
+
+## Dropped writes
+
+A disk that lost the writes of both a row and its slot, [without an error](bugs/table-writeback-error.md), left a valid but old record. Its node could serve a revoked
+device until a start or a checkpoint compared the digest.
+
+| Option | Result |
+|---|---|
+| A tree of sums on the disk, with its root in the header | Not built. A read needs two more pages, and every batch changes the upper ones, so long reads without a lock would seldom succeed |
+| Each record's revision in memory, as a lower bound | Not built. After a restore, a stale page of the earlier load has higher revisions, and would pass |
+| **Each record's value checksum in memory that the node's processes share** | Chosen: 40 MB for 10,000,000 devices, and one NumPy lookup per batch |
+
+The first process fills the memory while it verifies the digest. The header's revision is there too, so a table that is old as a whole counts as not loaded.
+The cost is below a busy machine's noise (`measure_table.py`, 100,000 devices, alternating, µs per record): an apply took 26, 25 and 19 before and 31, 17 and 15 after,
+and a random read 6.5, 7.7 and 3.5 before and 6.8, 5.1 and 4.4 after.
+
+A process that was paused with the table's lock blocked its node until the watchdog's 60 s. The supervisor now kills a child that has been stopped for 2 s with the lock's file open.
+A limit on the holder's CPU time would also kill one that waits for a checkpoint's blobs.
 
 ## Records
 
@@ -59,7 +76,10 @@ benchmark's CPU time. On 20,000 random records, all results equalled the earlier
 | Reading all IDs, at a node's first search for a part of one | 33, 41, 41 |
 | A later search | 0.24, 0.25, 0.32 |
 
-That is the worst case. On a busy machine, the kernel took 45 ns for an active device whose site's devices are consecutive, 190 ns with interleaved sites, and 110 ns once a short loop loaded
+The kernel was the slower half of that pipeline, so two threads now run it, with separate sums. IDs are cut out of the slots with NumPy, and verified by the rows' ID hashes.
+With 2,000,000 devices on three busy cores, a scan took 0.70, 0.73 and 0.73 s before and 0.46, 0.41 and 0.46 s after, at the same CPU time. Reading the IDs took 12.1 s before and 1.4 s after (one run each).
+
+Random records are the worst case. On a busy machine, the kernel took 45 ns for an active device whose site's devices are consecutive, 190 ns with interleaved sites, and 110 ns once a short loop loaded
 the sums of the next 128 sites. Random states add 45 ns or more.
 
 Two results grew with the fleet, and are now bounded. The quality history stored a number for each reporting device in etcd, and now covers a fixed sample. A summary had three histograms for every site, and now lists 2,000 sites.
@@ -77,10 +97,15 @@ Two results grew with the fleet, and are now bounded. The quality history stored
 On separate machines 2 ms apart, requests of 2,000 devices took 250 ms, with an idle controller: each has about 15 sequential round trips. Requests now have 16,000 devices. Locally that gave 37 and 63 µs a device instead of 95 and 96 (busy machine).
 The operator's change log takes 18 bytes a device, so it keeps 128 such entries instead of 1,024.
 
+Those entries were the reason why etcd needed 606 MiB after the enrollment of 10,000,000 devices. Raft keeps its last 5,000 entries in memory, whatever their size, and
+the database's history and Go's heap multiply them. The hashes of a request with over 128 subjects are now in a blob. `experiments/operations/measure_enrollment.py`, one run each:
+etcd's RSS grew from 37 to 284 MiB with 2,000,000 devices before, and to 40 MiB with 1,000,000 after. Shorter hashes were rejected by estimate: with 32 bits, 6% of
+two large requests would seem to share a device.
+
 ## What stands in the way
 
-- **Scan.** The limit is one pass over 1.3 GB: the 0.35 s of reading and verifying the rows. The rest is branches and each site's sums. More threads need separate sums, and take the gateways' cores.
+- **Scan.** The limit is one pass over 1.3 GB: the 0.35 s of reading and verifying the rows. The rest is branches and each site's sums. A third kernel thread would take the gateways' cores.
 - **Apply.** Four system calls of 2 to 4 µs each. A mapped write took 1 to 2 µs, but turns a full or failing disk into SIGBUS. At 3,300 writes a second, a node spends 5% of a core.
-- **`provision`.** The client spends 15 to 18 µs and 0.7 kB on a row, and validates the whole file before its first request. The controller's profile is flat: no function has 15%. Requests are serial, because each compares the device counts.
+- **`provision`.** The client spends 15 to 18 µs and 0.7 kB on a row, and validates the whole file before its first request. The controller's profile is flat: no function has 15%, and a device takes 24 µs on a quiet core. Requests are serial, because each compares the device counts.
 - Each process that looks up an ID or a factory key holds 8 bytes per device for each. Revocations stay in etcd, and a node reads all of them after each.
 - A summary row covers only the default model.

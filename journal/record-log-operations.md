@@ -59,6 +59,28 @@ kills when the run's time ended. Each cold start on the old database cost 40 to 
 repair of thousands of batch blobs and their replay take about 20 s each. A restart is bounded by the imports (1 s) and by Numba (2 s). An upgrade's outage
 is half the check of the old database, which is in Python and visits every revision.
 
+## Latency after a fault
+
+`time_large_fleet.py --device-count 200000 --contacts-per-second 150 --gateway-count 1 --process-count 1` on three cores of a busy machine, single runs. At that rate
+the gateways have spare capacity, so only a stall can raise the latency. A round without a fault had a check-in p99 of 0.6 to 1.4 s.
+
+| Finding | Change |
+|---|---|
+| The round of a wiped disk had a p99 of 1.6 s, so the rebuild stalls nothing. The load generator sent all of a failed node's contacts to the next node, which got twice its load | It spreads them, as agents do. Earlier figures with a failed node are too high by an unknown amount |
+| After two kills, the third voter waited for two read timeouts | One. The voters had a quorum after 3.6 and 4.7 s, instead of 6.9 |
+| A gateway logged each failed request: 565 lines in 6 s | One a second for each error |
+
+**The p99 after two kills did not fall:** it was 13.7 s before, and 10.6 and 13.8 s after. The restarted gateways waited for Numba until 10 to 11 s, because two supervisors and two
+controllers compiled on three cores, and a contact's backoff reaches 5 s. Numba's cache would remove that, but its files have no checksum, so a flipped bit could change a sum.
+
+## The migration, again
+
+No node repaired blobs before the migration had ended, although its chunks are the only copy of the records. Nodes now fetch them meanwhile, and delete nothing.
+
+A profile showed three kinds of repeated work. Each voter checked the old database again 2 s after its start. A second node kept converting batches that the first
+committed. And `msgspec.convert` took half of a conversion (37 µs before, 28 after). With 200,000 devices and three nodes on three busy cores, alternating, the outage was 50, 42 and 48 s
+before and 43, 40 and 39 s after. Of those, 16 to 18 s are still the check of the old database and etcd's start, and etcd needs about 90 ms for each batch's comparisons and deletions.
+
 ## Fault runs
 
 205 bit flips had no violation. Of 84 reproductions of earlier bugs, 81 passed unchanged and none showed its bug. One hides a device's key in etcd, and
@@ -70,5 +92,5 @@ Seeds 45000 to 45039 all passed at `0b77d9d4`, beside the test suite. Before tha
 |---|---|---|
 | 41002 | The next commit came 38 s after a kill | It ran at a low priority, and a node's imports took 14 s. Not examined further |
 | 42022 | 36 s | A new leader served after 5 s, but the automatic quorum had just risen from 3 to 52, as it did once more without a fault |
-| 42033 | 41 s after a restore | The restored records looked overdue, so training was suspended until the devices had checked in |
+| 42033 | 41 s after a restore | The restored records looked overdue, so training was suspended until the devices had checked in. They now count for one period |
 | 43011 | An agent discarded its weights without a restore | The check was wrong: the agent had missed two replacements that led back to its model. With the corrected check, the record passes |

@@ -1,9 +1,10 @@
-"""A device table that cannot answer does not keep devices waiting."""
+"""A node whose device table is blocked, lost or old neither stalls devices nor misleads them."""
 
 import socket
 
 import pytest
 
+from sparsefed.protocol.messages import Reason
 from tests.support.injection import inject_patch
 from tests.support.patches.held_steps import hold_end_of_rebuild, pause_table_writer
 from tests.support.polling import wait_until
@@ -42,3 +43,19 @@ def test_node_closes_its_device_port_during_a_long_rebuild(tmp_path, monkeypatch
         cluster.wait_until_ready()
         wait_until(lambda: not is_port_closed())
         fleet.devices[0].contribute()
+
+
+def test_revoked_device_is_refused_after_the_disk_has_dropped_its_revocation(tmp_path):
+    with run_fleet(tmp_path, 1, 1) as fleet:
+        [device], node = fleet.devices, fleet.cluster.nodes["node0"]
+        paths = [node.data_directory / "table" / name for name in ("rows", "slots")]
+        device.check_in()
+        earlier_contents = [path.read_bytes() for path in paths]
+        fleet.client.revoke_devices([device.credential.device_id])
+        assert device.check_in().reason == Reason.REVOKED
+        for path, content in zip(paths, earlier_contents, strict=True):
+            with path.open("r+b") as file:
+                file.write(content)
+
+        assert device.check_in().reason == Reason.REVOKED
+        assert "device_table_damaged" in node.log_path.read_text()
