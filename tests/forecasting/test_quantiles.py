@@ -304,4 +304,4 @@ def test_weights_of_format_4_keep_their_meaning():
     terms = branch.compute_mixed_terms(correction, np.full(3, 5.0), *np.ones((2, 3), "f4"))
     distribution = branch.create_distribution(np.array([[0.0], [np.inf]])).correct(terms)
     values = [*branch.compute_means(correction), *distribution.compute_exceedances(5)]
-    assert values == pytest.approx([2.4399, 2.0299, 2.2359, 0.8702, 0.7304, 0.7683], abs=5e-4)
+    assert values == pytest.approx([2.4184, 2.0795, 2.2071, 0.8752, 0.7587, 0.794], abs=5e-4)

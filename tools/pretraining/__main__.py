@@ -22,12 +22,11 @@ from tools.pretraining.examples import CHUNK_ROW_COUNT, draw_chunk
 VALIDATION_CHUNK_COUNT = 16
 LABEL_COUNT = 5
 BATCH_SIZE = 16_384
-STRETCH_GAIN, STRETCH_WIDTH = 0.2, 0.05
 SHIPPED_SIZE = f"{pretrained.FEATURE_COUNT}x{pretrained.BLOCK_COUNT}"
 
 
 class Network(nn.Module):
-    """The network of `sparsefed.forecasting.quantiles.pretrained`."""
+    """One member of `sparsefed.forecasting.quantiles.pretrained`."""
 
     def __init__(self, input_count: int, width: int, block_count: int) -> None:
         super().__init__()
@@ -45,26 +44,18 @@ class Network(nn.Module):
                 states = states + projection(expansion(normalize_states(states)).relu())
         return self.head(normalize_states(states))
 
-    def save_layers(self, path: Path) -> None:
+    def encode_layers(self) -> bytes:
         blocks = chain(*zip(self.expansions, self.projections, strict=True))
-        with path.open("wb") as file:
-            for layer in (self.embedding, *blocks, self.head):
-                weights = torch.column_stack([layer.weight, layer.bias]) / pretrained.WEIGHT_UNIT
-                if weights.abs().max() > 32_767:
-                    raise ValueError(f"a weight of {layer} exceeds the range of int16")
-                file.write(weights.detach().round().cpu().numpy().astype("<i2").tobytes())
+        layers = self.embedding, *blocks, self.head
+        weights = torch.cat([torch.column_stack([x.weight, x.bias]).flatten() for x in layers])
+        integers = (weights.detach() / pretrained.WEIGHT_UNIT).round().cpu().numpy()
+        if (largest := abs(integers).max()) > 32_767:
+            raise ValueError(f"a weight of {largest:.0f} units exceeds the range of int16")
+        return integers.astype("<i2").tobytes()
 
 
 def normalize_states(states: torch.Tensor) -> torch.Tensor:
     return functional.rms_norm(states, states.shape[-1:], eps=1e-6)
-
-
-def stretch_changes(changes: torch.Tensor) -> torch.Tensor:
-    """Magnify changes near 0. The quantiles stay the minimum of the loss.
-
-    A load can stay within a percent for hours, and a capacity can lie that close to it.
-    """
-    return changes + STRETCH_GAIN * torch.tanh(changes / STRETCH_WIDTH)
 
 
 def compute_losses(network: Network, examples: torch.Tensor, constants) -> torch.Tensor:
@@ -73,8 +64,7 @@ def compute_losses(network: Network, examples: torch.Tensor, constants) -> torch
     predictions, labels = network(examples[:, :-LABEL_COUNT].float()), examples[:, -LABEL_COUNT:]
     means, quantiles, mean_weights, weights = labels.float().split([1, 2, 1, 1], dim=1)
     huber = functional.huber_loss(predictions[:, :1], means, "none", outputs.ERROR_LIMIT)
-    knots = predictions[:, 1:].unflatten(1, (2, -1))
-    excess = stretch_changes(quantiles.nan_to_num()[..., None]) - stretch_changes(knots)
+    excess = quantiles.nan_to_num()[..., None] - predictions[:, 1:].unflatten(1, (2, -1))
     pinball = (torch.maximum(levels * excess, (levels - 1) * excess) * level_weights).sum(2)
     pinball = pinball * quantiles.isfinite() * weights
     return torch.stack([(mean_weights * huber).mean(), (pinball[:, 0] + pinball[:, 1] / 2).mean()])
@@ -118,6 +108,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_path", type=Path)
     parser.add_argument("--sizes", nargs="+", default=[SHIPPED_SIZE], help="WIDTHxBLOCK_COUNT")
+    parser.add_argument("--member-count", type=int, default=pretrained.MEMBER_COUNT)
     parser.add_argument("--row-count", type=int, default=24_000_000)
     parser.add_argument("--step-count", type=int, default=9000)
     parser.add_argument("--learning-rate", type=float, default=3e-3)
@@ -126,17 +117,19 @@ def main() -> None:
     chunks = draw_examples(options.row_count, device)
     print(f"drew the examples in {time.monotonic() - start_time:.0f} s", flush=True)
     for size in options.sizes:
-        torch.manual_seed(0)
-        network = Network(chunks.shape[2] - LABEL_COUNT, *map(int, size.split("x"))).to(device)
-        huber, pinball = train_network(network, chunks, options.step_count, options.learning_rate)
-        path = options.output_path
-        network.save_layers(path.with_stem(f"{path.stem}-{size}") if options.sizes[1:] else path)
-        weight_count = sum(tensor.numel() for tensor in network.parameters())
-        print(
-            f"{size}: {weight_count:,} weights, Huber loss {huber:.5f}, "
-            f"pinball loss {pinball:.5f}, after {time.monotonic() - start_time:.0f} s",
-            flush=True,
-        )
+        path, data = options.output_path, b""
+        path = path.with_stem(f"{path.stem}-{size}") if options.sizes[1:] else path
+        for seed in range(options.member_count):
+            torch.manual_seed(seed)
+            network = Network(chunks.shape[2] - LABEL_COUNT, *map(int, size.split("x"))).to(device)
+            losses = train_network(network, chunks, options.step_count, options.learning_rate)
+            path.write_bytes(data := data + network.encode_layers())
+            weight_count = sum(tensor.numel() for tensor in network.parameters())
+            print(
+                f"{size}: {weight_count:,} weights, Huber loss {losses[0]:.5f}, "
+                f"pinball loss {losses[1]:.5f}, after {time.monotonic() - start_time:.0f} s",
+                flush=True,
+            )
 
 
 if __name__ == "__main__":

@@ -1,9 +1,12 @@
-"""The frozen network of the quantile branch: a residual perceptron that `tools.pretraining` builds.
+"""The frozen network of the quantile branch: an ensemble of residual perceptrons.
+
+`tools.pretraining` builds it. Its members err differently on real traffic, so their mean gains
+more than longer training of one. See journal/pretraining.md.
 
 A cluster's correction depends on these weights, so other weights need a new `forecaster_format`.
-The file has each layer's `[output, input]` matrix as little-endian int16 in `WEIGHT_UNIT`, with the
-bias as the last input. It is read at each call, because the smallest tier has no room to keep it.
-NumPy converts float16 ten times more slowly.
+For each member, the file has each layer's `[output, input]` matrix. The last input is the bias.
+The values are little-endian int16 in `WEIGHT_UNIT`, because NumPy converts float16 slowly. The file
+is read at each call, because the smallest tier has no room to keep it.
 """
 
 from pathlib import Path
@@ -15,13 +18,14 @@ from sparsefed.forecasting.quantiles.outputs import OUTPUT_COUNT
 
 FEATURE_COUNT = 96
 BLOCK_COUNT = 2
+MEMBER_COUNT = 2
 WEIGHT_UNIT = 2.0**-13
 WEIGHTS_PATH = Path(__file__).with_name("pretrained.bin")
 _BATCH_SIZE = 64  # Larger products touch more of the buffers of BLAS, which then stay resident.
 
 
 def apply_pretrained_network(inputs: Floats) -> tuple[Floats, Floats]:
-    """Return the outputs and the last layer's features for `inputs[input, row]`."""
+    """Return the mean outputs and the last member's features for `inputs[input, row]`."""
     with WEIGHTS_PATH.open("rb") as file:
 
         def apply_next_layer(values: Floats, output_count: int) -> Floats:
@@ -34,12 +38,16 @@ def apply_pretrained_network(inputs: Floats) -> tuple[Floats, Floats]:
             results *= WEIGHT_UNIT
             return results
 
-        states = apply_next_layer(inputs, FEATURE_COUNT)
-        for _ in range(BLOCK_COUNT):
-            hidden = apply_next_layer(_normalize_states(states), 4 * FEATURE_COUNT)
-            states += apply_next_layer(np.maximum(hidden, 0, out=hidden), FEATURE_COUNT)
-        features = _normalize_states(states)
-        return apply_next_layer(features, OUTPUT_COUNT), features
+        outputs = np.zeros((OUTPUT_COUNT, inputs.shape[1]), np.float32)
+        for _ in range(MEMBER_COUNT):
+            states = apply_next_layer(inputs, FEATURE_COUNT)
+            for _ in range(BLOCK_COUNT):
+                hidden = apply_next_layer(_normalize_states(states), 4 * FEATURE_COUNT)
+                states += apply_next_layer(np.maximum(hidden, 0, out=hidden), FEATURE_COUNT)
+                del hidden
+            states = _normalize_states(states)
+            outputs += apply_next_layer(states, OUTPUT_COUNT) / MEMBER_COUNT
+        return outputs, states
 
 
 def _normalize_states(states: Floats) -> Floats:

@@ -16,7 +16,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.forecasting.features import INPUT_LIMIT, Floats, Rows, fill_forward
-from sparsefed.forecasting.quantiles.precedents import describe_precedents
 from sparsefed.telemetry.measurements import Telemetry, apply_log_scale
 from sparsefed.units import SECONDS_PER_DAY
 
@@ -120,11 +119,7 @@ def list_statistics(
         [np.arcsinh(_stack_inputs(distances) / spreads[:, None]), 2 * slopes, *volatilities]
     )
     levels, changes = log_target.logs[:, rows], log_target.changes[-1]
-    loads = (np.abs(fill_forward(target), dtype=np.float64) / own_scale).clip(max=1e30)
-    precedents, rates = describe_precedents(
-        loads.astype(np.float32), log_target.changes, spreads, rows, horizon_steps
-    )
-    del log_target, distances, loads
+    del log_target, distances
     activity = np.vstack([*_generate_activity(target, rows, own_scale)])
     times = np.vstack([*_generate_times(telemetry, rows, horizon_steps)])
     columns = np.zeros((FEATURE_COLUMN_COUNT, _COLUMN_INPUT_COUNT, len(rows)))
@@ -133,7 +128,7 @@ def list_statistics(
     results = []
     for index, scale in enumerate(loss_scales):
         pair, ratios = [index, -1], np.full(len(rows), (np.log(scale) - np.log(own_scale)) / 3)
-        parts = [*scale_inputs[pair], activity, ratios, times, *columns, *precedents[pair], rates]
+        parts = [*scale_inputs[pair], activity, ratios, times, *columns]
         inputs = np.vstack(parts, dtype=np.float32).clip(-INPUT_LIMIT, INPUT_LIMIT)
         target_scales = TargetScales(scale, own_scale)
         results.append(Statistics(inputs, levels[pair], spreads[pair], target_scales))
