@@ -152,3 +152,50 @@ the fast pace adds a third more of them, and the median merge with the Kronecker
 Both gave the same lattice after nine versions. Of the shards' time in a profile on three cores, evaluation takes 39%, gradient steps 24%, the
 replay of the residual's log 10% and the reported errors 9%. A cached residual was rejected, because the simulation
 would no longer read the agent's real files. Untried: evaluating while the next round runs.
+
+## Evaluations beside the rounds
+
+The aim was the demo and a day of 4,000 devices in a third of 0.3.1's time. At `b3cb077e`, the demo took 448 s on 4 busy cores, and 0.3.1 took 386 s.
+Late in the run, two thirds of a shard's time were evaluations, and every round waited for them. The CPU times below are of one device of the demo, on the busy machine.
+
+| Change | What it gains alone |
+|---|---|
+| A device whose weights have not changed keeps its errors | 60 ms for each skipped evaluation. A device has 24, and makes about 6 updates |
+| The inputs of a block are gathered once, for the agent without a version, each intermediate model and the final one | 2,490 to 2,000 ms for the three first passes. Errors differ by 1e-9 |
+| A contact's report and training share one fit | 57 to 35 ms for the samples of a training that follows a report |
+| The simulated trainer has `prepare_error_ratio` | One fit of 20 ms and one copy of the weights fewer for each report |
+| Guards' trusts in one product, lists in the flag's loop, fewer Hessians, and a job search only on candidate rows | About 15% of a replay, with identical flags and probabilities |
+| A child process of each shard evaluates, at niceness 5, and a shard needs 12 devices instead of 25 | No CPU time. Not timed alone |
+
+Without `prepare_error_ratio`, the simulator fitted the history once for each of the two ratios, which no real agent does. That probably explains why
+[the main job's reports](time-profile.md) took 51 ms after they had become cheaper in isolation. The main job was not run again.
+
+I first planned to evaluate in the shard's idle time. A device's first pass takes over 1 s, which is two rounds, so it needs preemption.
+An own model stays in the shard, because its local state cannot be copied.
+
+| The demo on 32 idle cores, three alternating runs | Wall time, s | CPU, s | Updates | Gain, % |
+|---|---|---|---|---|
+| 0.3.1 | 86, 83, 81 | 800, 779, 756 | 2,574 to 2,587 | 11.1, 10.9, 11.1 |
+| `aea44fdf` | 58, 55, 54 | 826, 793, 785 | 2,427 to 2,446 | 11.1, 10.9, 11.1 |
+
+**That is 1.5 times, so the aim is missed.** The CPU time equals that of 0.3.1, so a machine with few cores gains little.
+
+**What stands in the way.** The limit for this work is 25 s, its CPU time divided by the cores. The run has 3 s of startup, 40 s of 62 serial rounds, 4.5 s of
+final evaluations, and 7 s for the audit and the report.
+
+- **The work itself.** An evaluated device costs about 1.7 s whatever the run's length, because two agents are replayed on all test rows, with a surge classifier for each block.
+  No function has over 10% of that, and the largest is a matrix product. An update costs about 50 ms, of which the SGD steps are a tenth. Two thirds are the fit and the inputs of a
+  history that has grown by a row, in which no function has over 5%. Less needs other results: fewer scored rows, or an agent that refits less often.
+- **The rounds.** One takes 0.65 s, of which a shard trains for about 0.1 s. The rest is two or more replicated commits in sequence, the merge and the clock's write.
+  I did not separate those on the idle machine.
+- At real size, an update of the smallest tier takes 243 ms in the trainer, half of it in matrix products, and 81 ms around it. Top-k is 1.4% of the whole, and the
+  largest line of the residual's log 3% (`experiments/device/contact_cost.py`). I changed neither.
+
+Not built: an audit during the final evaluations saves at most 4.5 s, and holds the shards' memory meanwhile. Fits ahead of a contact would mostly be wasted, because
+only a tenth to a half of the devices that wake in a window train.
+
+## The duration of CI
+
+Of 1,508 s, the suite took 1,152, the lowest versions' tests 113, and installations and lint the rest. The downloads now run together, and lint and the lowest versions
+beside the suite. Tests of over a minute start first, from `tests/durations.json`. A guess that was wrong: Numba is no fixed cost of a test's cluster, because small models use no kernel.
+A node's 1.5 s are imports. More than 16 workers were not tried, because a test that fails under load costs more than the minutes.
