@@ -4,7 +4,7 @@ from itertools import combinations, product
 
 import pytest
 
-from sparsefed.campaign.operations.actions import ACTION_TYPES
+from sparsefed.campaign.operations.actions import ACTION_TYPES, MODEL_ACTION_TYPES
 from sparsefed.campaign.operations.old_machines import MachineFaultInjector
 from sparsefed.campaign.operations.schedule import (
     FAULT_WEIGHTS,
@@ -29,6 +29,14 @@ def test_schedules_overlap_every_pair_of_actions_and_interrupt_each():
     faults = {*FAULT_WEIGHTS, *FULL_DISK_FAULTS, NON_VOTER_FAULT}
     assert {step.fault for step in steps} == faults
     assert all(hasattr(MachineFaultInjector, f"_{name}") for name in faults)
+
+
+def test_schedules_interrupt_each_change_to_an_added_model():
+    steps = [step for seed in range(1, 201) for step in draw_schedule(seed).model_steps]
+    killed = {a.kind for step in steps for a in step.actions if a.disturbance == "kill"}
+
+    assert killed >= {*MODEL_ACTION_TYPES, "backup", "restore"}
+    assert {step.fault for step in steps} == FAULT_WEIGHTS.keys()
 
 
 def test_schedules_combine_every_count_of_voters_non_voters_and_gateways():

@@ -131,17 +131,23 @@ def test_invalid_changes_name_their_cause(create_fleet):
     assert [model.budget_share for model in fleet.client.list_models()] == [0.5, 0.5]
 
 
-def test_backup_holds_every_model_and_an_update_that_arrives_during_it(create_fleet, monkeypatch):
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_backup_holds_every_model_and_an_update_that_arrives_during_it(
+    create_fleet, monkeypatch, is_removed
+):
     fleet = create_fleet()
     device = fleet.add_device(second=DriftTrainer)
     fleet.add_model("second", 0.5)
-    fleet.run_hours(18)
+    fleet.run_hours(17)
     path, versions = fleet.directory / "backup", fleet.get_versions()
     call_after_request(monkeypatch, "/devices$", lambda: device.run_window(fleet.window))
     fleet.read_output("backup", "--output", path)
     second = fleet.client.select_model("second")
     staged, records = second.list_staged_updates(), second.list_versions()
     fleet.run_hours(2)
+    if is_removed:
+        fleet.read_output("remove-model", "second")
+        fleet.run_hours(1)
     clock = fleet.client.request("GET", "/v1/clock", None, Clock)
 
     lose_all_disks(fleet)
@@ -154,7 +160,7 @@ def test_backup_holds_every_model_and_an_update_that_arrives_during_it(create_fl
     assert [item.sequence for item in staged] == [
         second.get_device_records([0])[0].receipt.sequence
     ]
-    fleet.run_hours(4)
+    fleet.run_hours(4 - is_removed)  # Both end before the day does.
     for name, version in versions.items():
         assert device.get_version(name) > version + 1
         assert_has_cluster_weights(fleet, device, name)

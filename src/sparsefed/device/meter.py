@@ -298,8 +298,8 @@ class WireMeter:
         self._reserved_bytes = 0
         self._save_reservation(reserved_bytes)
 
-    def synchronize(self, reply: Reply) -> None:
-        """Adopt the day index of a reply that has just arrived."""
+    def synchronize(self, reply: Reply, has_new_state: bool = False) -> None:
+        """Adopt the day index of a reply that has just arrived. See `Peers.has_new_state`."""
         now = self._get_uptime()
         self._budget.save_budget(reply.daily_bytes)
         # A restore can lower the day index. The meter follows it once its own day has ended.
@@ -321,7 +321,8 @@ class WireMeter:
         dated_bytes += sum(u.size for u in self._state.undated if u.uptime >= earliest_uptime)
         # A reply that proves a loss of state means that this meter may be an old copy. A meter that
         # is known to be lost covers only the days that had begun when the device booted without it.
-        is_spent = earliest_uptime <= 0 if self._state.is_recovering else _proves_state_loss(reply)
+        is_lost = proves_state_loss(reply) and not has_new_state
+        is_spent = earliest_uptime <= 0 if self._state.is_recovering else is_lost
         dated_bytes = reply.daily_bytes if is_spent else dated_bytes
         earliest_end = self._state.earliest_end_uptime
         held = [usage for usage in self._state.held if usage.expiry > now]
@@ -447,7 +448,7 @@ def _create_lost_state(day: int, daily_bytes: int, observer: Observer) -> MeterS
     return MeterState(day, daily_bytes, undated=(lost_usage,), is_recovering=True)
 
 
-def _proves_state_loss(reply: Reply) -> bool:
+def proves_state_loss(reply: Reply) -> bool:
     return reply.verdict is Verdict.SUPERSEDED or reply.reason is Reason.STALE_TRANSFER
 
 

@@ -336,7 +336,7 @@ class Runner:
         else:
             agent.receive_mismatch(reply.identity, reply)
         self._schedule.adopt_regular_contact(reply)
-        self.meter.synchronize(reply)
+        self.meter.synchronize(reply, self._peers.has_new_state())
         self._host.record_coordinator_time(reply.time)
         self._privacy.receive_reply(message, reply)
         agent.receive_verdict(reply)

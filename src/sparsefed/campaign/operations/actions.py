@@ -13,6 +13,7 @@ from pathlib import Path
 
 from sparsefed.campaign.operations.credentials import RetiredCredentials
 from sparsefed.campaign.operations.schedule import ActionPlan, Disturbance, is_voter
+from sparsefed.campaign.recording.added_model import MODEL_NAME, AddedModelRecorder
 from sparsefed.campaign.recording.deployment import SITE, Deployment, parse_version
 from sparsefed.campaign.recording.nodes import SeparateNodes
 from sparsefed.campaign.recording.record import Backup
@@ -32,11 +33,13 @@ class RunState:
     deployment: Deployment
     nodes: SeparateNodes
     retired: RetiredCredentials
+    added: AddedModelRecorder
     backups: list[Backup] = field(default_factory=list)
     problems: list[str] = field(default_factory=list)
     named_tokens: dict[str, str] = field(default_factory=dict)
     processes: list[subprocess.Popen[str]] = field(default_factory=list)
     is_ended: bool = False
+    added_update_count: int = 0
 
     @property
     def interruption_count(self) -> int:
@@ -141,12 +144,14 @@ class _Restore(Action):
         backups = list_unrestored_backups(self._state) or self._state.backups
         self._backup = self._generator.choice(backups)
         self._recorder.start_branch(self._backup)
+        if self._state.added.is_recording:
+            self._state.added.start_restored_branch(self._backup)
 
     def list_commands(self) -> Commands:
         return [["restore", self._backup.path]]
 
     def record_success(self) -> None:
-        self._recorder.is_restoring = False
+        self._recorder.is_restoring = self._state.added.is_restoring = False
 
 
 class _ConfigureSite(Action):
@@ -275,6 +280,50 @@ class _RemoveNode(Action):
             yield f"the removed {node.name} is still a member"
 
 
+class _AddModel(Action):
+    def prepare_action(self) -> None:
+        for agent in self._deployment.agents:
+            agent.prepare_added_model(MODEL_NAME)
+
+    def list_commands(self) -> Commands:
+        # Every option is given, because a concurrent replacement changes the defaults.
+        options = "--parameter-count=15000", f"--seed={self.plan.seed}", "--horizon-steps=1"
+        return [["add-model", MODEL_NAME, "--budget-share=0.4", *options]]
+
+    def finish_action(self) -> Iterator[str]:
+        self._state.added.start_recording()
+        if (shares := [item.budget_share for item in self._state.added.list_models()]) != [
+            0.6,
+            0.4,
+        ]:
+            yield f"the models have the shares {shares}"
+
+
+class _ReplaceAddedModel(Action):
+    def list_commands(self) -> Commands:
+        options = "--parameter-count=20000", f"--seed={self.plan.seed}", *self._quorum_options
+        return [["replace-model", "--model", MODEL_NAME, *options]]
+
+    def finish_action(self) -> Iterator[str]:
+        if not self._deployment.get_status(self._state.added)["model_version"]:
+            yield "the added model is still the one that was replaced"
+
+
+class _RemoveModel(Action):
+    final_refusal = "has no model"
+
+    def prepare_action(self) -> None:
+        violations, self._state.added_update_count = self._state.added.finish_recording()
+        self._state.problems += violations
+
+    def list_commands(self) -> Commands:
+        return [["remove-model", MODEL_NAME]]
+
+    def finish_action(self) -> Iterator[str]:
+        self._state.added.wait_for_removal()
+        yield from ()
+
+
 ACTION_TYPES: dict[str, type[Action]] = {
     "backup": _Backup,
     "restore": _Restore,
@@ -288,6 +337,11 @@ ACTION_TYPES: dict[str, type[Action]] = {
     "rotate_certificates": _RotateCertificates,
     "add_node": _AddNode,
     "remove_node": _RemoveNode,
+}
+MODEL_ACTION_TYPES: dict[str, type[Action]] = {
+    "add_model": _AddModel,
+    "replace_added_model": _ReplaceAddedModel,
+    "remove_model": _RemoveModel,
 }
 
 

@@ -7,6 +7,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 
 from sparsefed.campaign.operations.actions import (
     ACTION_TYPES,
+    MODEL_ACTION_TYPES,
     Action,
     RunState,
     get_token_name,
@@ -16,6 +17,7 @@ from sparsefed.campaign.operations.credentials import RetiredCredentials
 from sparsefed.campaign.operations.greedy_device import GreedyDevice
 from sparsefed.campaign.operations.old_machines import MachineFaultInjector
 from sparsefed.campaign.operations.schedule import ActionPlan, Schedule, Step, is_voter
+from sparsefed.campaign.recording.added_model import AddedModelRecorder
 from sparsefed.campaign.recording.deployment import SMALL_CLUSTER_OPTIONS, Deployment
 from sparsefed.campaign.recording.probes import TIMEOUT_SECONDS, wait_until_resolved
 from sparsefed.cluster.config.cluster_config import load_config
@@ -33,7 +35,11 @@ class ScheduleRun:
     def __init__(self, deployment: Deployment, schedule: Schedule, problems: list[str]) -> None:
         self._deployment = deployment
         self._steps = schedule.steps
-        has_partition = any("partition" in (step.fault or "") for step in schedule.steps)
+        has_models = "add-model" in deployment.run_command("--help")  # Earlier releases have one.
+        self._model_steps = schedule.model_steps if has_models else []
+        has_partition = any(
+            "partition" in (step.fault or "") for step in self._steps + self._model_steps
+        )
         options = [*SMALL_CLUSTER_OPTIONS, f"--gateway-count={schedule.gateway_count}"]
         self._nodes = deployment.start_nodes(
             schedule.node_count, options, has_partition, schedule.non_voter_count
@@ -42,7 +48,10 @@ class ScheduleRun:
         deployment.start_agents(_AGENT_COUNT)
         self._greedy_device = GreedyDevice(deployment)
         self._retired = RetiredCredentials(deployment)
-        self._state = RunState(deployment, self._nodes, self._retired, problems=problems)
+        self._added = AddedModelRecorder(deployment)
+        self._state = RunState(
+            deployment, self._nodes, self._retired, self._added, problems=problems
+        )
         self._executor = deployment.enter_context(ThreadPoolExecutor(len(ACTION_TYPES)))
         deployment.callback(self._end_commands)
         deployment.callback(lambda: problems.extend(sorted(self._retired.violations)))
@@ -72,6 +81,7 @@ class ScheduleRun:
             counts,
             interrupted_command=self._state.interruption_count,
             copied_configuration=self._nodes.remedy_count,
+            added_model_update=self._state.added_update_count,
             budget_refusal=self._greedy_device.refusal_count,
         )
 
@@ -79,6 +89,7 @@ class ScheduleRun:
         yield from self._steps
         while list_unrestored_backups(self._state):
             yield Step([ActionPlan("restore")])
+        yield from self._model_steps
 
     def _run_step(self, step: Step) -> None:
         nodes, injector = self._nodes, self._injector
@@ -91,6 +102,7 @@ class ScheduleRun:
         self._state.write_log(f"victims: {[node.name for node in victims]}")
         if any(plan.kind == "restore" for plan in step.actions):
             self._deployment.recorder.suspend_recording()
+            self._added.suspend_recording()
             nodes.stop()
             injector.inject_fault("wipe", list(nodes.nodes.values()))
             if step.has_old_configuration:
@@ -98,7 +110,8 @@ class ScheduleRun:
             nodes.start()
             wait_until_resolved(nodes.repair_nodes)
 
-        actions = [ACTION_TYPES[plan.kind](self._state, plan) for plan in step.actions]
+        action_types = ACTION_TYPES | MODEL_ACTION_TYPES
+        actions = [action_types[plan.kind](self._state, plan) for plan in step.actions]
         attempts = [self._executor.submit(action.run_plan) for action in actions]
         if step.fault:
             triggers = {action.plan.kind: action.trigger for action in actions}
@@ -142,6 +155,8 @@ class ScheduleRun:
 
     def _check_cluster(self) -> None:
         self._deployment.wait_for_training()
+        if self._added.is_recording:
+            self._deployment.wait_for_training(self._added)
         self._state.problems += self._greedy_device.spend_budget()
         wait_until_resolved(self._retired.list_problems, _CREDENTIAL_TIMEOUT_SECONDS)
         names = {node["name"] for node in self._deployment.get_status()["nodes"]}

@@ -30,6 +30,7 @@ ACTION_KINDS = {
 }
 # These act on the training state, which a cluster that waits for its restore does not have.
 _TRAINING_KINDS = set(list(ACTION_KINDS)[:6])
+_MODEL_POINT_COUNT = 2
 FAULT_WEIGHTS = {
     "kill": 2,
     "kill_all": 2,
@@ -86,6 +87,8 @@ class Schedule(msgspec.Struct, frozen=True):
     non_voter_count: int = 0
     """In addition to the `node_count` voters."""
     gateway_count: int = 1
+    model_steps: list[Step] = []
+    """They add a second model, change it, restore a backup of both, and remove it."""
 
 
 def is_voter(node_name: str) -> bool:
@@ -131,7 +134,24 @@ def draw_schedule(seed: int) -> Schedule:
         steps.append(_draw_disk_step(generator, NON_VOTER_FAULT))
     if generator.random() < _FULL_DISK_SHARE:
         steps.append(_draw_disk_step(generator, generator.choice(FULL_DISK_FAULTS)))
-    return Schedule(seed, node_count, steps, non_voter_count, gateway_count)
+    model_steps = _draw_model_steps(generator) if seed % 5 < 2 else []
+    return Schedule(seed, node_count, steps, non_voter_count, gateway_count, model_steps)
+
+
+def _draw_model_steps(generator: random.Random) -> list[Step]:
+    default_kinds = ["rollback", "replace_model", "configure_site"]
+    steps = []
+    for kinds in (
+        ["add_model", generator.choice(default_kinds)],
+        ["replace_added_model", "backup", generator.choice(default_kinds)],
+        ["restore"],
+        ["remove_model", generator.choice(default_kinds)],
+    ):
+        (fault,) = generator.choices(list(FAULT_WEIGHTS), list(FAULT_WEIGHTS.values()))
+        actions = [_draw_action(generator, kind, "") for kind in kinds]
+        step = Step(actions, fault, generator.uniform(0.5, 2 * _MAXIMUM_DELAY_SECONDS))
+        steps.append(_draw_trigger(generator, step))
+    return steps
 
 
 def _draw_disk_step(generator: random.Random, fault: str) -> Step:
@@ -155,7 +175,7 @@ def _draw_kinds(generator: random.Random, earlier_kinds: set[str]) -> set[str]:
 
 
 def _draw_action(generator: random.Random, kind: str, node_name: str) -> ActionPlan:
-    _, point_count = ACTION_KINDS[kind]
+    _, point_count = ACTION_KINDS.get(kind, (0, _MODEL_POINT_COUNT))
     # The first points of a long command differ most from each other.
     point_count = generator.choice([point_count, min(point_count, 10)])
     return ActionPlan(

@@ -124,8 +124,9 @@ class Deployment(ExitStack):
             raise ChildProcessError(process.stderr.strip())
         return process.stdout
 
-    def get_status(self) -> dict[str, Any]:
-        return msgspec.json.decode(self.recorder.fetch_content("/v1/status"), type=dict[str, Any])
+    def get_status(self, recorder: VersionRecorder | None = None) -> dict[str, Any]:
+        content = (recorder or self.recorder).fetch_content("/v1/status")
+        return msgspec.json.decode(content, type=dict[str, Any])
 
     def verify_backup(self, path: Path, start_time: float) -> Backup:
         """Call it as soon as the command that was started at `start_time` has written `path`."""
@@ -133,25 +134,26 @@ class Deployment(ExitStack):
         output = self.run_command("restore", path, "--verify-only")
         return Backup(str(path), index, start_time, end_time, parse_version(output))
 
-    def wait_for_training(self) -> None:
+    def wait_for_training(self, recorder: VersionRecorder | None = None) -> None:
         """Wait for a new version, and for a new update and a new forecast of every agent."""
-        start, status = time.monotonic(), self.get_status()
-        row_counts = {agent: agent.count_forecast_rows() for agent in self.agents}
+        recorder = recorder or self.recorder
+        start, status, name = time.monotonic(), self.get_status(recorder), recorder.model_name
+        row_counts = {agent: agent.count_forecast_rows(name) for agent in self.agents}
         for agent in self.agents:
             agent.append_row()
 
         def find_problem() -> str | None:
             for agent, row_count in row_counts.items():
                 # At the planner's pace, a device's turn can be an hour away.
-                if status["settings"]["round_seconds"] and not agent.has_trained_since(start):
+                if status["settings"]["round_seconds"] and not agent.has_trained_since(start, name):
                     return f"{agent.name} does not train: {agent.read_last_log_line()}"
-                if agent.count_forecast_rows() == row_count:
+                if agent.count_forecast_rows(name) == row_count:
                     return f"{agent.name} does not forecast: {agent.read_last_log_line()}"
-            has_new_version = self.recorder.branches[-1].head > status["version"]
+            has_new_version = recorder.branches[-1].head > status["version"]
             return None if has_new_version else f"no version follows {status['version']}"
 
         wait_until_resolved(find_problem, TIMEOUT_SECONDS + 2 * status["plan"]["round_seconds"])
-        self.recorder.read_all_versions()
+        recorder.read_all_versions()
 
     def restart_some_agents(self) -> None:
         for agent in self.generator.sample(self.agents, len(self.agents) // 3):
@@ -161,19 +163,24 @@ class Deployment(ExitStack):
         """Stop training, and write the files for `read_records`."""
         for agent in self.agents:
             agent.record_final_state()
-        self.run_command("pause")
-        branch = self.recorder.branches[-1]
+        self.record_staged_updates(self.recorder)
+        (self.directory / RECORD_FILE_NAME).write_bytes(msgspec.json.encode(self.recorder.branches))
+
+    def record_staged_updates(self, recorder: VersionRecorder) -> None:
+        """Pause the model of `recorder`, and complete its last branch."""
+        options = [] if recorder is self.recorder else ["--model", recorder.model_name]
+        self.run_command("pause", *options)
+        branch = recorder.branches[-1]
 
         def read_staged_updates() -> str | None:
             head = branch.head
-            content = self.recorder.fetch_content("/v1/staged-updates")
+            content = recorder.fetch_content("/v1/staged-updates")
             updates = msgspec.json.decode(content, type=list[StagedUpdateStatus])
             branch.staged_digests = [update.digest for update in updates]
-            self.recorder.read_all_versions()
+            recorder.read_all_versions()
             return None if branch.head == head else "the paused cluster publishes versions"
 
         wait_until_resolved(read_staged_updates)
-        (self.directory / RECORD_FILE_NAME).write_bytes(msgspec.json.encode(self.recorder.branches))
 
 
 def parse_version(output: str) -> int:

@@ -9,7 +9,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.campaign.recording.agents import read_json_lines
+from sparsefed.campaign.recording.agents import get_model_directory, read_forecasts, read_json_lines
+from sparsefed.protocol.models import DEFAULT_MODEL_NAME
 
 RECORD_FILE_NAME = "branches.json"
 
@@ -70,10 +71,11 @@ class Update:
 
 
 class AgentRecord:
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, model_name: str = DEFAULT_MODEL_NAME) -> None:
         self.name = directory.stem
+        self.forecasts = read_forecasts(directory, model_name)
+        directory = get_model_directory(directory, model_name)
         self.events = read_json_lines(directory / "events.jsonl")
-        self.forecasts = read_json_lines(directory / "forecasts.jsonl")
         self.final_state = json.loads((directory / "final.json").read_text())
         self.updates: dict[int, Update] = {}
         self._directory = directory

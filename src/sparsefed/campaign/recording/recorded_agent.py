@@ -16,21 +16,8 @@ from sparsefed.device.agent import Agent
 _load_state = Agent.load_state
 
 
-def _get_path(name: str) -> Path:
-    return Path(sys.argv[2]).with_suffix(".record") / name
-
-
-def _write_event(kind: str, **fields: object) -> None:
-    with _get_path("events.jsonl").open("a") as file:
-        file.write(json.dumps({"kind": kind, "time": time.monotonic(), **fields}) + "\n")
-
-
-def _write_vector(name: str, vector: Any) -> None:
-    _get_path(name).write_bytes(zlib.compress(vector.astype("<i4").tobytes(), 1))
-
-
 def _load_and_record_agent(agent: Agent) -> None:
-    _RecordingObserver.agent = agent
+    vars(agent.observer)["agent"] = agent
     _load_state(agent)
 
 
@@ -39,13 +26,18 @@ class _RecordingObserver(observer.LoggingObserver):
 
     agent: Agent
 
+    def __init__(self, *model_name: str) -> None:
+        """Only an added model has a name, and a subdirectory of the record."""
+        super().__init__(*model_name)
+        self._directory = Path(sys.argv[2]).with_suffix(".record").joinpath(*model_name)
+
     def record_change(self, sequence: int, change: Any) -> None:
-        _write_vector(f"change-{sequence}", change)
+        self._write_vector(f"change-{sequence}", change)
 
     def record_update(self, header: Any, payload: bytes) -> None:
-        _get_path(f"payload-{header.sequence}").write_bytes(payload)
+        (self._directory / f"payload-{header.sequence}").write_bytes(payload)
         bounds = self.agent.manifest.shell_bounds
-        _write_event(
+        self._write_event(
             "update",
             sequence=header.sequence,
             base_version=header.base_version,
@@ -58,7 +50,7 @@ class _RecordingObserver(observer.LoggingObserver):
         self._pending = self.agent.updates.pending
 
     def record_reply(self, message: Any, reply: Any) -> None:
-        _write_event(
+        self._write_event(
             "reply",
             sequence=message.sequence,
             verdict=reply.verdict and reply.verdict.name,
@@ -68,23 +60,32 @@ class _RecordingObserver(observer.LoggingObserver):
         super().record_reply(message, reply)
 
     def record_late_acknowledgement(self, sequence: int) -> None:
-        _write_event("late_acknowledgement", sequence=sequence, verdict="ACKNOWLEDGED")
+        self._write_event("late_acknowledgement", sequence=sequence, verdict="ACKNOWLEDGED")
         super().record_late_acknowledgement(sequence)
 
     def record_activation(self, version: int, shell_count: int, lattice: Any) -> None:
-        _write_event("activation", version=version, size=len(lattice), crc=zlib.crc32(lattice))
+        self._write_event("activation", version=version, size=len(lattice), crc=zlib.crc32(lattice))
         super().record_activation(version, shell_count, lattice)
 
     def record_retirement(self, residual: Any, acknowledged_update: Any) -> None:
         # The observer is not told about the reply that offers another model.
         verdict = self._pending and ("ACKNOWLEDGED" if acknowledged_update else "REFUSED")
-        _write_vector(name := f"retired-{time.monotonic_ns()}", residual)
-        _write_event("retirement", name=name, sequence=self.agent.updates.sequence, verdict=verdict)
+        self._write_vector(name := f"retired-{time.monotonic_ns()}", residual)
+        self._write_event(
+            "retirement", name=name, sequence=self.agent.updates.sequence, verdict=verdict
+        )
         super().record_retirement(residual, acknowledged_update)
 
     def record_state_loss(self, name: str, cause: str) -> None:
-        _write_event("loss", name=name, cause=cause)
+        self._write_event("loss", name=name, cause=cause)
         super().record_state_loss(name, cause)
+
+    def _write_event(self, kind: str, **fields: object) -> None:
+        with (self._directory / "events.jsonl").open("a") as file:
+            file.write(json.dumps({"kind": kind, "time": time.monotonic(), **fields}) + "\n")
+
+    def _write_vector(self, name: str, vector: Any) -> None:
+        (self._directory / name).write_bytes(zlib.compress(vector.astype("<i4").tobytes(), 1))
 
 
 if __name__ == "__main__":

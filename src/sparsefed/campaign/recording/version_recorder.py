@@ -16,12 +16,14 @@ from sparsefed.campaign.recording.probes import TIMEOUT_SECONDS, send_request
 from sparsefed.campaign.recording.record import Backup, Branch, Version
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.model.manifest import Manifest
+from sparsefed.protocol.models import DEFAULT_MODEL_NAME
 
 _RETRY_SECONDS = 0.2
 
 
 class VersionRecorder:
-    def __init__(self, config_directory: Path) -> None:
+    def __init__(self, config_directory: Path, model_name: str = DEFAULT_MODEL_NAME) -> None:
+        self.model_name = model_name
         self.branches = [Branch()]
         self.is_restoring = False
         self._config_directory = config_directory
@@ -29,6 +31,7 @@ class VersionRecorder:
 
     def fetch_content(self, path: str, retry_seconds: float = TIMEOUT_SECONDS) -> bytes:
         deadline = time.monotonic() + retry_seconds
+        path += "" if self.model_name == DEFAULT_MODEL_NAME else f"?model={self.model_name}"
         while True:
             config = load_config(self._config_directory)
             address = random.choice(config.nodes).operator_address

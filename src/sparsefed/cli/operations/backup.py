@@ -67,4 +67,7 @@ def _check_directory(config: ClusterConfig, state: ConfigurationState) -> bool:
 def describe_backup(view: ClusterView) -> str:
     device_count = count_devices(view)
     time = datetime.fromtimestamp(view.convert_to_utc(view.time), UTC)
-    return f"version {view.head.version} and {device_count:,} devices as of {time:%F %T} UTC"
+    models = "".join(f", the model {model.name}" for model in view.control.models.added)
+    return (
+        f"version {view.head.version}{models} and {device_count:,} devices as of {time:%F %T} UTC"
+    )

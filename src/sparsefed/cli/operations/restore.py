@@ -90,8 +90,11 @@ def run_command(arguments: argparse.Namespace) -> int:
     with spool_archive(arguments.file) as path:
         if arguments.verify_only:
             keyless_ids = set(revoked_ids) - dict(revoked_keys).keys()
-            view = decode_view(verify_backup(path, keyless_ids).contents.header)
+            view = decode_view((index := verify_backup(path, keyless_ids).contents).header)
             print(f"{arguments.file} is intact. It holds {describe_backup(view)}.")
+            for model in view.control.models.added:
+                version = index.head_versions[model.model_id]
+                print(f"It also holds the model {model.name} at version {version}.")
             return 0
         with connect_operator(arguments) as client:
             config = load_config(arguments.config)

@@ -115,6 +115,8 @@ def accept_offer(agent: Agent, host: Host, identity: Identity, offer: ModelOffer
 
 
 def _retire_residual(agent: Agent, offer: ModelOffer) -> None:
+    if agent.manifest is PLACEHOLDER_MANIFEST:
+        return
     if pending := agent.updates.pending:
         verdict = Verdict.ACKNOWLEDGED if offer.is_pending_acknowledged else Verdict.REFUSED
         agent.updates.record_verdict(verdict, pending.sequence)

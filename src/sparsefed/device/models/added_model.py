@@ -8,7 +8,8 @@ as after `replace-model`.
 import logging
 import math
 from abc import ABC, abstractmethod
-from contextlib import ExitStack
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from sparsefed.device.agent import Agent
@@ -100,6 +101,26 @@ def get_state_directory(enrollment_directory: Path, model_id: int) -> Path:
     return enrollment_directory / STATE_DIRECTORY_NAME / MODELS_DIRECTORY_NAME / str(model_id)
 
 
+@contextmanager
+def open_added_agent(
+    model: AnnouncedModel, enrollment_directory: Path, credential: Credential, observer: Observer
+) -> Iterator[Agent]:
+    manifest, weights = PLACEHOLDER_MANIFEST, None
+    directory = enrollment_directory / MODELS_DIRECTORY_NAME / model.name
+    with ExitStack() as stack:
+        if (path := directory / MANIFEST_FILE_NAME).exists():
+            manifest = Manifest.from_json(read_text(path))
+            weights_path = directory / INITIAL_WEIGHTS_FILE_NAME
+            weights = stack.enter_context(open_initial_weights(weights_path, manifest))
+        digest = compute_model_digest(manifest, weights)
+        storage = DirectoryStorage(get_state_directory(enrollment_directory, model.model_id))
+        storage.directory.parent.mkdir(mode=0o700, exist_ok=True)
+        sync_parent_directory(storage.directory.parent)
+        if received_manifest := finish_installation(storage, observer, digest):
+            manifest, weights = decompress_manifest(received_manifest), None
+        yield Agent(credential, manifest, storage, observer, weights, None, digest, model.model_id)
+
+
 class AddedModel:
     """The constructor raises OSError or InputError for unusable files."""
 
@@ -121,11 +142,9 @@ class AddedModel:
         self.host: Host
         self.trainer = self.host = IdleProgram(default_host)
         self.is_running = False
-        try:
-            self.agent = self._create_agent(enrollment_directory, credential, observer)
-        except BaseException:
-            self._stack.close()
-            raise
+        self.agent = self._stack.enter_context(
+            open_added_agent(announcement, enrollment_directory, credential, observer)
+        )
 
     def start_program(self, peers: Peers) -> None:
         if self.agent.manifest is PLACEHOLDER_MANIFEST:
@@ -149,19 +168,3 @@ class AddedModel:
             if self.is_running:
                 self._stack.callback(self._provider.close_model, self.announcement.name)
                 self.host.save_state()
-
-    def _create_agent(self, directory: Path, credential: Credential, observer: Observer) -> Agent:
-        model_id, manifest, weights = self.announcement.model_id, PLACEHOLDER_MANIFEST, None
-        file_directory = directory / MODELS_DIRECTORY_NAME / self.announcement.name
-        if (path := file_directory / MANIFEST_FILE_NAME).exists():
-            manifest = Manifest.from_json(read_text(path))
-            weights = self._stack.enter_context(
-                open_initial_weights(file_directory / INITIAL_WEIGHTS_FILE_NAME, manifest)
-            )
-        file_digest = compute_model_digest(manifest, weights)
-        storage = DirectoryStorage(get_state_directory(directory, model_id))
-        storage.directory.parent.mkdir(mode=0o700, exist_ok=True)
-        sync_parent_directory(storage.directory.parent)
-        if received_manifest := finish_installation(storage, observer, file_digest):
-            manifest, weights = decompress_manifest(received_manifest), None
-        return Agent(credential, manifest, storage, observer, weights, None, file_digest, model_id)

@@ -25,6 +25,7 @@ from typing import Any, cast
 from sparsefed.device.agent import Agent
 from sparsefed.device.enrollment.model_replacement import ModelReplaced
 from sparsefed.device.host import Host
+from sparsefed.device.meter import proves_state_loss
 from sparsefed.device.models.added_model import (
     REOPEN_SECONDS,
     AddedModel,
@@ -87,6 +88,9 @@ class ModelGroup(Peers):
         """When the open models must next be compared with the announced ones."""
         self._default = self._current = _Task(None)
         self._added: dict[int, _Task] = {}
+        self._new_ids: set[int] = set()
+        """Announced to this process, and not yet in step with the device's record. A restore can
+        bring back a model whose state the device has deleted."""
         self._failed_actions: set[tuple[str, str]] = set()
         self._start_task(self._default, host, create_runner)
 
@@ -128,10 +132,17 @@ class ModelGroup(Peers):
         return dataclasses.replace(check_in, model_checksum=compute_model_checksum(self._announced))
 
     def receive_reply(self, reply: Reply) -> None:
+        if reply.identity is None and not proves_state_loss(reply):
+            self._new_ids.discard(reply.model_id)
         if reply.models is not None and not reply.model_id:
+            known_ids = {model.model_id for model in self._announced or ()}
+            self._new_ids |= {model.model_id for model in reply.models} - known_ids
             with suppress(OSError):  # The next reply then repeats the list.
                 write_state(self._agent.storage, _FILE_NAME, _ModelList(reply.models))
                 self._announced, self._update_uptime = reply.models, -math.inf
+
+    def has_new_state(self) -> bool:
+        return self._current.model_id in self._new_ids
 
     def needs_connection(self) -> bool:
         due_uptime = self._host.get_uptime() + _SAME_TIME_SECONDS

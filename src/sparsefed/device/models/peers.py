@@ -15,6 +15,10 @@ class Peers:
     def receive_reply(self, reply: Reply) -> None:
         """Take the reply to a check-in."""
 
+    def has_new_state(self) -> bool:
+        """Return whether the current model's state is empty by design, and so proves no loss."""
+        return False
+
     def needs_connection(self) -> bool:
         """Return whether another model's contact is due, and can continue this one."""
         return False

@@ -70,6 +70,8 @@ class BackupIndex:
         self.values: dict[str, bytes] = {}
         self.repairs: list[str] = []
         """A sentence for each change that was made to `header` or `values`."""
+        self.head_versions: dict[int, int] = {}
+        """By model ID."""
         self._name = name
         self._blob_sizes: dict[str, int] = {}
         self._revocation_pages: list[bytes] = []
@@ -178,7 +180,7 @@ class BackupIndex:
             if key == prefix + remove_model_prefix(key)
         }
         head = decode_value(Head, values[HEAD_KEY]) if HEAD_KEY in values else Head()
-        watermarks = compute_watermarks(values)
+        self.head_versions[model_id], watermarks = head.version, compute_watermarks(values)
         keys = {HEAD_KEY, EPOCH_KEY, PLAN_KEY, OBSERVATIONS_KEY}
         keys.update(map(get_version_key, range(max(watermarks[MOVES_KIND], 1), head.version + 1)))
         if head.rollouts_digest:
