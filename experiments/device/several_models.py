@@ -18,6 +18,7 @@ import time
 from pathlib import Path
 from unittest import mock
 
+from sparsefed.access_point.forecast_stream import ForecastStream
 from sparsefed.budget.settings import Settings
 from sparsefed.cli.main import main
 from sparsefed.device import meter, service
@@ -39,7 +40,7 @@ class Reboot(BaseException):
 
 def append_rows(path, start, stop, time_offset=0.0):
     with path.open("a") as file:
-        if not start:
+        if not file.tell():
             print("timestamp", *TELEMETRY.columns, sep=",", file=file)
         for index in range(start, stop):
             timestamp = f"{TELEMETRY.timestamps[index] + time_offset:.0f}"
@@ -102,6 +103,15 @@ class SimulatedMachine:
         self.boot_count, self.boot_time = self.boot_count + 1, self.time
         self.reboot_time = self.time + self.generator.expovariate(1 / 10_000)
 
+    def get_uptime(self):
+        return self.time - self.boot_time
+
+    def get_wall_time(self):
+        return self.time
+
+    def get_boot_id(self):
+        return str(self.boot_count)
+
     def wait_for_window(self, index):
         while (window := self.client.finish_window(0, 1, index)).index == index:
             pass
@@ -130,19 +140,23 @@ class SimulatedMachine:
 
 def measure_counters(directory, arguments):
     start_time = (TELEMETRY.timestamps[-1] // SECONDS_PER_DAY - 4) * SECONDS_PER_DAY
-    path, row_count = directory / "telemetry.csv", int(TELEMETRY.timestamps.searchsorted(start_time))
-    append_rows(path, 0, row_count)
+    path, row_count = (
+        directory / "telemetry.csv",
+        int(TELEMETRY.timestamps.searchsorted(start_time)),
+    )
+    append_rows(path, row_count - 600, row_count)
     settings = Settings(daily_bytes=arguments.daily_bytes, quorum=1)
     with open_cluster(directory, arguments, settings, float(start_time)) as client:
         machine = SimulatedMachine(client, path, row_count, random.Random(arguments.seed))
         with (
-            mock.patch.object(Host, "get_uptime", lambda _: machine.time - machine.boot_time),
-            mock.patch.object(Host, "get_wall_time", lambda _: machine.time),
-            mock.patch.object(Host, "sleep", lambda _, seconds: machine.sleep(seconds)),
-            mock.patch.object(meter, "_read_boot_id", lambda: str(machine.boot_count)),
+            mock.patch.object(Host, "get_uptime", machine.get_uptime),
+            mock.patch.object(Host, "get_wall_time", machine.get_wall_time),
+            mock.patch.object(Host, "sleep", machine.sleep),
+            mock.patch.object(meter, "_read_boot_id", machine.get_boot_id),
             mock.patch.object(service, "_POLL_SECONDS", 600.0),
             mock.patch.object(service, "Transport", machine.create_transport),
             mock.patch.object(os, "setpriority"),
+            mock.patch.object(ForecastStream, "update_calibration", return_value=False),
             Path(os.devnull).open("w") as output,
             contextlib.redirect_stdout(output),
         ):

@@ -56,7 +56,10 @@ def test_sysupgrade_keeps_every_documented_file_but_the_telemetry(tmp_path):
         for name in re.findall(r"`([^`]+)`", cell)
     }
     private_paths = {"state/history", "state/surges", "state/.history.12345678.tmp"}
-    (root := tmp_path / "etc" / "sparsefed").joinpath("state").mkdir(parents=True)
+    for group in paths, private_paths:
+        group |= {path.replace("state/", "state/models/1/") for path in group}
+    paths.remove("state/models/1/successor")
+    (root := tmp_path / "etc" / "sparsefed").joinpath("state/models/1").mkdir(parents=True)
     for path in paths | private_paths:
         (root / path).touch()
     (keep_path := tmp_path / "keep.d" / "sparsefed").parent.mkdir()

@@ -24,6 +24,7 @@ from sparsefed.operations.changes.messages import SITES_PATH
 from sparsefed.operations.changes.routes import list_change_routes
 from sparsefed.operations.connection_order import ConnectionOrder
 from sparsefed.operations.dashboard.pages import Dashboard
+from sparsefed.operations.erasure import ERASURE_PATH
 from sparsefed.operations.fleet import FleetMonitor
 from sparsefed.operations.handlers import OperatorHandlers
 from sparsefed.operations.impact.routes import ImpactReader
@@ -36,7 +37,7 @@ from sparsefed.storage.blobs import BlobUnavailableError
 from sparsefed.storage.metadata import MetadataUnavailableError
 
 _RESTORE_PROBE_SECONDS = 0.1
-_FLEET_PATHS = ("/v1/devices/enroll", "/v1/devices/revoke", SITES_PATH)
+_FLEET_PATHS = ("/v1/devices/enroll", "/v1/devices/revoke", ERASURE_PATH, SITES_PATH)
 
 
 def create_operator_application(

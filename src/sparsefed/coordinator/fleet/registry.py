@@ -19,6 +19,7 @@ MODEL_SETTING_NAMES = (
     "paused",
     "recipe",
     "minimum_update_count",
+    "control_share",
     "budget_share",
     "minimum_tier",
 )

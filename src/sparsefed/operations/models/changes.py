@@ -124,10 +124,11 @@ async def _plan_model(
     manifest: Manifest,
     changes: dict[str, Any],
 ) -> Control:
-    """Settings that `changes` omit are those of the default model, but it starts unpaused."""
+    """An omitted setting is the default model's, except the pause and the control groups."""
     default, registry = view.control, view.control.models
     _check_can_add(view, changes)
-    defaults = reset_recipe(default.settings, context.manifest, manifest) | {"paused": False}
+    defaults = reset_recipe(default.settings, context.manifest, manifest)
+    defaults |= {"paused": False, "control_share": None}
     settings = apply_changes(default.settings, defaults | changes)
     settings = replace(settings, daily_bytes=default.plan.daily_bytes)
     model = AddedModel(registry.last_id + 1, name, settings)
