@@ -25,7 +25,11 @@ class GreedyDevice:
         self._day, self._transfer_number = self._credential.day, 1
         self._received_bytes: Counter[tuple[int, int]] = Counter()
         """By branch and day: a restore returns the ledger to the backup's."""
-        deployment.run_command("configure", f"--site={_SITE}", f"--daily-bytes={_DAILY_BYTES}")
+        self.set_budget(_DAILY_BYTES)
+
+    def set_budget(self, daily_bytes: int) -> None:
+        self._deployment.run_command("configure", f"--site={_SITE}", f"--daily-bytes={daily_bytes}")
+        self._daily_bytes = daily_bytes
 
     def spend_budget(self) -> Iterator[str]:
         """Download until a gateway sends nothing more, and yield each violation."""
@@ -43,9 +47,9 @@ class GreedyDevice:
             self._day, self._transfer_number = reply.day, reply.transfer_number + 1
             key = len(self._deployment.recorder.branches), reply.day
             self._received_bytes[key] += len(content) - stop
-            if (size := max(self._received_bytes[key], reply.charged_bytes)) > _DAILY_BYTES:
-                yield f"P2: a device with a budget of {_DAILY_BYTES} bytes has used {size}"
+            if (size := max(self._received_bytes[key], reply.charged_bytes)) > self._daily_bytes:
+                yield f"P2: a device with a budget of {self._daily_bytes} bytes has used {size}"
                 return
-            if not reply.parts and 2 * reply.charged_bytes > _DAILY_BYTES:
+            if not reply.parts and 2 * reply.charged_bytes > self._daily_bytes:
                 self.refusal_count += 1
                 return

@@ -23,6 +23,7 @@ from sparsefed.campaign.recording.probes import TIMEOUT_SECONDS, wait_until_reso
 from sparsefed.cluster.config.cluster_config import load_config
 
 _AGENT_COUNT = 3
+_SHARED_DAILY_BYTES = 60_000  # Each model's share of a site's budget must pay for a contact.
 # An action may need another one first: a removal, for example, needs the added replacement.
 _REPETITION_COUNT = 3
 # A rotation of certificates restarts each of up to 7 nodes 3 times.
@@ -89,7 +90,9 @@ class ScheduleRun:
         yield from self._steps
         while list_unrestored_backups(self._state):
             yield Step([ActionPlan("restore")])
-        yield from self._model_steps
+        if self._model_steps:
+            self._greedy_device.set_budget(_SHARED_DAILY_BYTES)
+            yield from self._model_steps
 
     def _run_step(self, step: Step) -> None:
         nodes, injector = self._nodes, self._injector
