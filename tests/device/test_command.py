@@ -197,7 +197,7 @@ REOPENING_SCRIPT = """
 import gc, runpy, sys, weakref
 from sparsefed.cli import device
 
-def reopen_agent(agent, trainer, host, proxy):
+def reopen_agent(agent, trainer, host, proxy, models):
     references.append(weakref.ref(host))
     if len(references) == 1:
         raise device.EnrollmentChanged
