@@ -53,7 +53,9 @@ perhaps 0.3 s, but a verdict could then rest on settings that an operator has al
 
 - With OpenSSL 3.6, a write to a reset connection leaves an entry in the thread's error queue, and
   the next healthy connection fails on it. Before 4.1, `SSL_OP_NO_TICKET` still sends TLS 1.3 tickets,
-  and pyOpenSSL cannot set their number. A node now refuses to start with an older OpenSSL.
+  and pyOpenSSL cannot set their number. A node refuses an OpenSSL before 4.0. Flower pins `cryptography` 50, which has 4.0.
+  Accepting its two tickets (158 bytes) **failed**: the meter counts their segment as a duplicate, and charged up to twice the
+  interface's bytes. With that release, a node sets `NumTickets = 0` through `OPENSSL_CONF`.
 - A connection could not be evicted once it had sent one byte, and the blob port gave an
   unauthenticated connection an hour.
 

@@ -21,6 +21,7 @@ ln -s "$PWD/.venv/bin/etcd" "$environment/bin/"
     tests/compression tests/network \
     tests/cluster/test_etcd_recovery.py::test_running_voter_stops_for_a_cold_start_when_the_others_restart \
     tests/operations/test_access.py::test_each_credential_is_valid_only_for_its_routes \
+    tests/operations/test_access.py::test_node_sends_no_session_ticket \
     tests/operations/test_control.py::test_export_holds_the_published_weights_of_each_width \
     tests/operations/test_status.py::test_diagnosis_names_the_cause \
     tests/simulation/test_simulate_command.py

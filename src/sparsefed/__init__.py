@@ -8,6 +8,7 @@ import importlib
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
+    from sparsefed.cluster.config.cluster_config import connect_operator as connect_operator
     from sparsefed.device.agent import Agent as Agent
     from sparsefed.device.host import Host as Host
     from sparsefed.device.observer import Observer as Observer
@@ -20,18 +21,23 @@ if TYPE_CHECKING:
     from sparsefed.model.layout import unflatten_slice as unflatten_slice
     from sparsefed.model.manifest import Manifest as Manifest
     from sparsefed.model.manifest import TensorSpec as TensorSpec
+    from sparsefed.operations.client import OperatorClient as OperatorClient
+    from sparsefed.operations.connection import ClusterUnavailableError as ClusterUnavailableError
     from sparsefed.telemetry.measurements import Telemetry as Telemetry
 
 _MODULES = {
     "Agent": "device.agent",
+    "ClusterUnavailableError": "operations.connection",
     "Host": "device.host",
     "InputError": "errors",
     "Manifest": "model.manifest",
     "Observer": "device.observer",
+    "OperatorClient": "operations.client",
     "Proxy": "device.routing.proxy",
     "Telemetry": "telemetry.measurements",
     "TensorSpec": "model.manifest",
     "Trainer": "device.trainer",
+    "connect_operator": "cluster.config.cluster_config",
     "flatten_slice": "model.layout",
     "open_agent": "device.service",
     "run_agent": "device.service",

@@ -1,6 +1,7 @@
 """A node refuses to start on ports, keys or a data directory that it cannot use safely."""
 
 import json
+import os
 import sqlite3
 from contextlib import closing
 
@@ -59,6 +60,23 @@ def test_readable_private_key_is_refused(cluster):
     cluster.config.get_identity_path("node0", "device").chmod(0o644)
 
     assert "has mode 644" in read_node_error(cluster)
+
+
+def test_secrets_may_be_readable_by_the_group_of_the_node(cluster):
+    for path in cluster.config.directory.rglob("*"):
+        if path.is_file() and path.stat().st_mode & 0o777 == 0o600:
+            path.chmod(0o440)
+
+    with cluster:
+        assert cluster.config.operator_token_path.stat().st_mode & 0o777 == 0o440
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file to another group")
+def test_secret_that_another_group_can_read_is_refused(cluster):
+    os.chown(cluster.config.secret_path, -1, 54_321)
+    cluster.config.secret_path.chmod(0o640)
+
+    assert "has mode 640 and group 54321" in read_node_error(cluster)
 
 
 def test_database_in_a_readable_directory_is_private(cluster):

@@ -1,12 +1,20 @@
 import base64
+import re
+import shlex
 import shutil
+import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 
+import sparsefed
 from sparsefed.cli.main import main
 from tests.support.separate_nodes import create_config, run_separate_nodes
 
 pytestmark = pytest.mark.integration
+
+BACKUP_SERVICE = Path(__file__).parents[2] / "deploy" / "backup" / "sparsefed-backup.service"
 
 
 @pytest.fixture(scope="module")
@@ -23,6 +31,7 @@ def create_token(cluster, name, role):
 def test_viewer_reads_everything_and_changes_nothing(cluster, monkeypatch, tmp_path):
     cluster.enroll([("ap", "Oslo", 128)])
     token = create_token(cluster, "vera", "viewer")
+    earlier_count = cluster.count_rejections("insufficient_role")
     monkeypatch.setenv("SPARSEFED_TOKEN", token)
 
     assert cluster.read_status("--device", "ap")["site"] == "Oslo"
@@ -38,7 +47,39 @@ def test_viewer_reads_everything_and_changes_nothing(cluster, monkeypatch, tmp_p
         ("POST", "/v1/membership/remove"),
     ]:
         assert cluster.list_statuses(token, method, path) == [403] * 3
-    assert cluster.count_rejections("insufficient_role") == 3 + 4 * 3
+    assert cluster.count_rejections("insufficient_role") == earlier_count + 3 + 4 * 3
+
+
+def test_backup_service_works_with_a_token_that_can_do_nothing_else(cluster, monkeypatch, tmp_path):
+    cluster.enroll([("ap", "Oslo", 128)])
+    token = create_token(cluster, "timer", "backup")
+    monkeypatch.setenv("SPARSEFED_TOKEN", token)
+    monkeypatch.setenv("STATE_DIRECTORY", str(tmp_path))
+    for name in ("cluster.toml", "operator_authority.pem"):
+        shutil.copy(cluster.config.directory / name, tmp_path)
+    unit = BACKUP_SERVICE.read_text().replace("\\\n", " ").replace("$$", "$").replace("%%", "%")
+    command = re.search("^ExecStart=(.*)", unit, re.MULTILINE)[1]
+    command = command.replace("/opt/sparsefed", sys.prefix)
+
+    subprocess.run(shlex.split(command.replace("/etc/sparsefed-backup", str(tmp_path))), check=True)
+
+    (backup_path,) = tmp_path.glob("*.backup")
+    assert main(["restore", str(backup_path), "--verify-only"]) == 0
+    for method, path in [
+        ("GET", "/"),
+        ("GET", "/metrics"),
+        ("GET", "/v1/status"),
+        ("GET", "/v1/lattice/0"),
+        ("GET", "/v1/credentials/tokens"),
+        ("PATCH", "/v1/settings"),
+        ("POST", "/v1/devices/records"),
+        ("POST", "/v1/restore/begin"),
+    ]:
+        assert cluster.list_statuses(token, method, path) == [403] * 3, path
+    monkeypatch.delenv("SPARSEFED_TOKEN")
+    with sparsefed.connect_operator(cluster.config.directory) as client:
+        assert isinstance(client, sparsefed.OperatorClient)
+        assert not client.get_status().is_backup_needed
 
 
 def test_operator_is_named_in_the_log_until_revoked(cluster, monkeypatch, tmp_path):

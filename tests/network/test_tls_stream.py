@@ -68,9 +68,9 @@ async def test_certificate_of_another_authority_is_refused_on_both_sides(config,
 
 def test_older_openssl_is_refused(monkeypatch):
     check_openssl_version()
-    monkeypatch.setattr(SSL, "OPENSSL_VERSION_NUMBER", 0x4000_0010)
+    monkeypatch.setattr(SSL, "OPENSSL_VERSION_NUMBER", 0x3060_0050)
 
-    with pytest.raises(InputError, match=r"needs OpenSSL 4\.1"):
+    with pytest.raises(InputError, match=r"needs OpenSSL 4\.0"):
         check_openssl_version()
 
 

@@ -1,5 +1,6 @@
 import base64
 import re
+import socket
 import stat
 
 import pytest
@@ -106,6 +107,16 @@ def test_device_listener_serves_no_operator_route(cluster, device):
     for method, path in [*ROUTES, ("POST", "/")]:
         address = cluster.config.nodes[0].device_address
         assert send_request(address, context, method, path, headers=headers)[0] >= 400
+
+
+def test_node_sends_no_session_ticket(cluster, device):
+    context = create_ssl_context(device.credential.authority_certificate)
+    context.check_hostname = False
+    host, port = cluster.config.nodes[0].device_address.rsplit(":", 1)
+    with context.wrap_socket(socket.create_connection((host, int(port)))) as connection:
+        connection.sendall(b"GET / HTTP/1.1\r\n\r\n")
+        assert connection.recv(100).startswith(b"HTTP/1.1 4")
+        assert not connection.session.has_ticket
 
 
 def test_secrets_are_private_and_never_logged(cluster, device):

@@ -6,6 +6,7 @@ import subprocess
 import sys
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from string import Template
 from urllib.parse import urlencode
 from urllib.request import urlopen
 
@@ -23,6 +24,7 @@ pytestmark = pytest.mark.integration
 PROGRAM_DIRECTORY = Path(sys.executable).parent
 REPOSITORY = Path(__file__).parents[2]
 DEPLOY_DIRECTORY = REPOSITORY / "deploy" / "prometheus"
+GRAFANA_DASHBOARD = REPOSITORY / "deploy" / "grafana" / "dashboard.json"
 ALERT_RULES = (DEPLOY_DIRECTORY / "alerts.yml").read_text()
 
 
@@ -61,6 +63,13 @@ def wait_for_result(api_url, query):
     wait_until(has_result)
 
 
+def list_grafana_queries():
+    panels = json.loads(GRAFANA_DASHBOARD.read_text())["panels"]
+    queries = [target["expr"] for panel in panels for target in panel["targets"]]
+    assert len(queries) >= len(panels) > 0
+    return [Template(query).substitute(job="sparsefed", __rate_interval="5m") for query in queries]
+
+
 def run_promtool(*arguments, **options):
     command = [PROGRAM_DIRECTORY / "promtool", *arguments]
     result = subprocess.run(command, capture_output=True, **options)
@@ -75,7 +84,7 @@ def test_prometheus_scrapes_every_node_and_alerts_on_quorum_loss(tmp_path):
         devices = cluster.enroll([(f"ap-{index}", "Oslo", 128) for index in range(4)])
         cluster.start_next_round()
         for device in devices:
-            device.contribute(error_percent=75)
+            device.contribute(error_percent=75, regression_percent=90)
         cluster.start_next_round()
 
         wait_for_result(api_url, "sum(sparsefed_version) == 3 and sum(sparsefed_leader) == 1")
@@ -85,6 +94,9 @@ def test_prometheus_scrapes_every_node_and_alerts_on_quorum_loss(tmp_path):
         )
         for metric in set(re.findall(r"sparsefed_\w+", ALERT_RULES)):
             wait_for_result(api_url, metric)
+        cluster.read_output("backup", "--output", tmp_path / "backup")
+        for query in list_grafana_queries():
+            wait_for_result(api_url, query)
         authorization = f"Bearer {cluster.config.load_operator_token()}"
         run_promtool(
             "check", "metrics", input=cluster.send_request("GET", "/metrics", authorization)[2]

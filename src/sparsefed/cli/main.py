@@ -11,45 +11,63 @@ from sparsefed.cli.error_messages import describe_error
 from sparsefed.errors import InputError
 from sparsefed.version import VERSION
 
-OPERATOR_COMMANDS = {
-    "enroll": "Issue device credentials, singly or from an inventory CSV.",
-    "provision": "Register factory keys, or write the files of a firmware image.",
-    "replace-device": "Revoke a device's unit, and let a new one enroll under its ID.",
-    "revoke": "Revoke device credentials, singly or from an inventory CSV.",
-    "quarantine": "Stop selecting devices for training. They still get new versions.",
-    "release": "End the quarantine of devices.",
-    "status": "Show the state of the cluster or of one device.",
-    "configure": "Change the quorum, deadline, cohort size or budget without a restart.",
-    "pause": "Stop training. Devices keep forecasting.",
-    "resume": "Continue training after a pause.",
-    "rollback": "Publish an earlier version's weights as a new version.",
-    "tag": "Name a version, and retain it until the tag is deleted.",
-    "rollout": "Try a version on a share of the devices, or show what the gate has decided.",
-    "replace-model": "Move the running fleet to another model.",
-    "add-model": "Train another model on the same fleet, within the same budget.",
-    "remove-model": "Delete an added model, and return its share of the budget.",
-    "export": "Write a version and width as a safetensors file.",
-    "backup": "Write a consistent backup of a running cluster to one file.",
-    "restore": "Load a backup into a running, empty cluster.",
-    "token": "Create, revoke or list named tokens for viewers and operators.",
-    "rotate": "Replace the operator token, the cluster secret or all certificates.",
-    "metrics-token": "Print the token for Prometheus, which is valid only for /metrics.",
+_OPERATOR_GROUPS = {
+    "admit and exclude devices": {
+        "enroll": "Issue device credentials, singly or from an inventory CSV.",
+        "provision": "Register factory keys, or write the files of a firmware image.",
+        "replace-device": "Revoke a device's unit, and let a new one enroll under its ID.",
+        "revoke": "Revoke device credentials, singly or from an inventory CSV.",
+        "quarantine": "Stop selecting devices for training. They still get new versions.",
+        "release": "End the quarantine of devices.",
+    },
+    "watch and control training": {
+        "status": "Show the state of the cluster or of one device.",
+        "configure": "Change the quorum, deadline, cohort size or budget without a restart.",
+        "pause": "Stop training. Devices keep forecasting.",
+        "resume": "Continue training after a pause.",
+    },
+    "manage models and versions": {
+        "rollback": "Publish an earlier version's weights as a new version.",
+        "tag": "Name a version, and retain it until the tag is deleted.",
+        "rollout": "Try a version on a share of the devices, or show what the gate has decided.",
+        "replace-model": "Move the running fleet to another model.",
+        "add-model": "Train another model on the same fleet, within the same budget.",
+        "remove-model": "Delete an added model, and return its share of the budget.",
+        "export": "Write a version and width as a safetensors file.",
+    },
+    "protect the cluster": {
+        "backup": "Write a consistent backup of a running cluster to one file.",
+        "restore": "Load a backup into a running, empty cluster.",
+        "token": "Create, revoke or list named tokens for viewers, operators and backups.",
+        "rotate": "Replace the operator token, the cluster secret or all certificates.",
+        "metrics-token": "Print the token for Prometheus, which is valid only for /metrics.",
+    },
 }
-COMMANDS = {
-    "simulate": "Train a simulated fleet on a local cluster, audit it and write a report.",
-    "report": "Merge and audit the output of simulation shards.",
-    "plan": "Print the byte arithmetic of a scenario.",
-    "audit": "Check a recorded history against the promises.",
-    "campaign": "Run seeded random fault schedules and audit each one.",
-    "bench": "Benchmark a round or a device.",
-    "init": "Create a cluster's configuration and credentials.",
-    "node": "Run one node of a cluster.",
-    "cluster": "Run several nodes on this machine, or change the membership.",
-    **OPERATOR_COMMANDS,
-    "evaluate": "Score an export of the built-in forecaster against the baselines.",
-    "device": "Run the device agent on a growing telemetry file.",
-    "check-telemetry": "Say how a telemetry file is read, or why it cannot be.",
+_COMMAND_GROUPS = {
+    "experiment without devices": {
+        "simulate": "Train a simulated fleet on a local cluster, audit it and write a report.",
+        "report": "Merge and audit the output of simulation shards.",
+        "plan": "Print the byte arithmetic of a scenario.",
+        "evaluate": "Score an export of the built-in forecaster against the baselines.",
+    },
+    "run a cluster": {
+        "init": "Create a cluster's configuration and credentials.",
+        "node": "Run one node of a cluster.",
+        "cluster": "Run several nodes on this machine, or change the membership.",
+    },
+    "run a device": {
+        "device": "Run the device agent: collect, forecast, train and widen.",
+        "check-telemetry": "Say how a telemetry file is read, or why it cannot be.",
+    },
+    **_OPERATOR_GROUPS,
+    "test and measure the system": {
+        "audit": "Check a recorded history against the promises.",
+        "campaign": "Run seeded random fault schedules and audit each one.",
+        "bench": "Benchmark a round or a device.",
+    },
 }
+OPERATOR_COMMANDS = {name for group in _OPERATOR_GROUPS.values() for name in group}
+COMMANDS = {name: summary for group in _COMMAND_GROUPS.values() for name, summary in group.items()}
 
 _BLAS_THREAD_VARIABLES = ("OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "OMP_NUM_THREADS")
 _SIGNAL_EXIT_BASE = 128
@@ -105,22 +123,35 @@ class _HelpFormatter(argparse.HelpFormatter):
         super().__init__(prog, width=width - 2)
 
 
+class _CommandParser(argparse.ArgumentParser):
+    def format_help(self) -> str:
+        """argparse has no groups of choices, so each command is listed as an argument."""
+        for title, commands in _COMMAND_GROUPS.items():
+            group = self.add_argument_group(title)
+            for name, summary in commands.items():
+                group.add_argument(name, help=summary)
+        return super().format_help()
+
+
 def _create_parser() -> argparse.ArgumentParser:
-    parser = argparse.ArgumentParser(
+    parser = _CommandParser(
         prog="sparsefed",
+        usage="%(prog)s [-h] [--version] COMMAND ...",
         description="Federated training for devices with a hard daily byte budget.",
         epilog="Run 'sparsefed COMMAND --help' for a command's options.",
         formatter_class=_HelpFormatter,
     )
     parser.add_argument("--version", action="version", version=f"sparsefed {VERSION}")
-    subparsers = parser.add_subparsers(dest="command", metavar="COMMAND", required=True)
-    for command, summary in COMMANDS.items():
-        subparsers.add_parser(command, help=summary, formatter_class=_HelpFormatter)
+    parser.add_argument("command", metavar="COMMAND", choices=COMMANDS, help=argparse.SUPPRESS)
     return parser
 
 
 def _dispatch_command(command: str, command_line: Sequence[str]) -> int:
     package = "sparsefed.cli.operations" if command in OPERATOR_COMMANDS else "sparsefed.cli"
+    if command == "node":
+        from sparsefed.process.openssl_config import disable_session_tickets
+
+        disable_session_tickets()
     module = importlib.import_module(f"{package}.{command.replace('-', '_')}")
     parser = argparse.ArgumentParser(
         prog=f"sparsefed {command}", description=COMMANDS[command], formatter_class=_HelpFormatter

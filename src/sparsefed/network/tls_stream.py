@@ -24,7 +24,7 @@ PROGRESS_TIMEOUT_SECONDS = 60.0
 HANDSHAKE_TIMEOUT_SECONDS = 30.0
 RECORD_BYTES = 16_384
 
-_MINIMUM_OPENSSL_VERSION = 0x4010_0000
+_MINIMUM_OPENSSL_VERSION = 0x4000_0000
 # OpenSSL's SSL_MODE_ENABLE_PARTIAL_WRITE, with which a call returns after each record.
 _MODE_PARTIAL_WRITE = 1
 
@@ -32,11 +32,11 @@ ResultT = TypeVar("ResultT")
 
 
 def check_openssl_version() -> None:
-    """Older releases send tickets, and let one connection's error fail the next one."""
+    """Older releases let one connection's error fail the next one."""
     if SSL.OPENSSL_VERSION_NUMBER < _MINIMUM_OPENSSL_VERSION:
         raise InputError(
             f"the package cryptography uses {SSL.OpenSSL_version(SSL.OPENSSL_VERSION).decode()}, "
-            "but a node needs OpenSSL 4.1 or later; install the package's wheel"
+            "but a node needs OpenSSL 4.0 or later; install the package's wheel"
         )
 
 
@@ -55,6 +55,7 @@ def create_tls_context(identity_path: Path, authority_path: Path | None = None) 
         context.load_verify_locations(authority_path)
         context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT)
     # Tickets and closing alerts would cost bytes of the budget, and resumption saves none.
+    # OpenSSL 4.0 also needs `process.openssl_config`.
     context.set_options(SSL.OP_NO_TICKET | SSL.OP_IGNORE_UNEXPECTED_EOF)
     context.set_session_cache_mode(SSL.SESS_CACHE_OFF)
     context.set_mode(SSL.MODE_RELEASE_BUFFERS)

@@ -9,6 +9,7 @@ import structlog
 from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
+from sparsefed.coordinator.devices.revocations import REVOCATIONS_PATH
 from sparsefed.coordinator.gateway.rejection_counts import RejectionCounter
 from sparsefed.coordinator.state.records import OPERATOR_TOKEN_KEY, TOKENS_KEY
 from sparsefed.coordinator.state.shared_read import SharedRead
@@ -18,6 +19,7 @@ from sparsefed.operations.access.tokens import (
     compute_token_digest,
     read_callers,
 )
+from sparsefed.operations.connection import LAST_CHANGE_PATH
 from sparsefed.operations.node import NodeInterface
 from sparsefed.operations.viewer_queue import ViewerQueue
 from sparsefed.storage.metadata import MetadataStore, MetadataUnavailableError
@@ -34,7 +36,9 @@ TOKEN_READ_FAILED = web.RequestKey("token_read_failed", bool)
 _API_PREFIX = "/v1/"
 _READ_METHODS = (hdrs.METH_GET, hdrs.METH_HEAD)
 _QUERY_PATHS = ("/v1/devices/status", "/v1/devices/records")
-_OPERATOR_PREFIXES = ("/v1/backups/", CREDENTIALS_PREFIX)
+_BACKUP_PREFIX = "/v1/backups/"
+_BACKUP_READ_PATHS = (LAST_CHANGE_PATH, REVOCATIONS_PATH)
+_OPERATOR_PREFIXES = (_BACKUP_PREFIX, CREDENTIALS_PREFIX)
 # Every tick of a simulated clock has such requests.
 _UNLOGGED_PREFIX = "/v1/simulation/"
 _MONITORING_TIMEOUT_SECONDS = 0.5
@@ -65,14 +69,14 @@ class Authenticator:
         if request.path in PUBLIC_PATHS:
             return await handler(request)
         caller = await self._identify_caller(request)
-        if _is_open_to_viewers(request):
+        if caller.role != "backup" and _is_open_to_viewers(request):
             if _is_dashboard(request) or (caller.role == "viewer" and request.path != METRICS_PATH):
                 return await self._viewer_queue.handle_request(request, handler)
             return await handler(request)
         status: int = HTTPStatus.INTERNAL_SERVER_ERROR
         with structlog.contextvars.bound_contextvars(token_name=caller.name):
             try:
-                self._require_operator(caller)
+                self._check_role(caller, request)
                 response = await handler(request)
                 status = response.status
                 return response
@@ -82,12 +86,14 @@ class Authenticator:
             finally:
                 _log_request(request, status)
 
-    def _require_operator(self, caller: Caller) -> None:
-        if caller.role != "operator":
-            self._rejections.record_rejection("insufficient_role")
-            raise web.HTTPForbidden(
-                text=f"token {caller.name!r} has the role {caller.role}; this needs an operator"
-            )
+    def _check_role(self, caller: Caller, request: web.Request) -> None:
+        if caller.role == "operator" or (caller.role == "backup" and _is_backup_step(request)):
+            return
+        self._rejections.record_rejection("insufficient_role")
+        required_role = "a viewer" if _is_open_to_viewers(request) else "an operator"
+        raise web.HTTPForbidden(
+            text=f"token {caller.name!r} has the role {caller.role}; this needs {required_role}"
+        )
 
     async def _identify_caller(self, request: web.Request) -> Caller:
         if token := _parse_token(request):
@@ -146,6 +152,11 @@ def _is_open_to_viewers(request: web.Request) -> bool:
     if request.method in _READ_METHODS:
         return not request.path.startswith(_OPERATOR_PREFIXES)
     return request.path in _QUERY_PATHS
+
+
+def _is_backup_step(request: web.Request) -> bool:
+    is_read = request.method in _READ_METHODS and request.path in _BACKUP_READ_PATHS
+    return is_read or request.path.startswith(_BACKUP_PREFIX)
 
 
 def _log_request(request: web.Request, status: int) -> None:

@@ -23,7 +23,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
             action.add_argument("--name", required=True, help="identifies the holder in the log")
         if name == "create":
             action.add_argument(
-                "--role", required=True, choices=get_args(Role), help="a viewer can change nothing"
+                "--role",
+                required=True,
+                choices=get_args(Role),
+                help="a viewer can change nothing, and the role backup can only back up",
             )
 
 

@@ -248,6 +248,13 @@ def create_operator_client(
     )
 
 
+def connect_operator(
+    config_path: str | os.PathLike[str], token: str | None = None, retry_seconds: float = 30
+) -> OperatorClient:
+    """Return a client for the cluster whose cluster.toml, or its directory, is `config_path`."""
+    return create_operator_client(load_config(Path(config_path)), retry_seconds, token)
+
+
 def check_nodes(nodes: Sequence[NodeConfig]) -> None:
     """Raise InputError unless `nodes` can form a cluster."""
     voter_count = sum(node.voter for node in nodes)

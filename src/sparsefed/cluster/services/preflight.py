@@ -2,11 +2,13 @@
 
 import errno
 import fcntl
+import os
 import shutil
 import ssl
 import stat
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from pathlib import Path
 from typing import get_args
 
 from sparsefed.cluster.config.cluster_config import CONFIG_FILE_NAME, Listener, PeerService
@@ -60,8 +62,7 @@ def _check_credentials(node: Node) -> None:
     key_paths = map(config.get_storage_key_path, config.list_storage_key_generations())
     shared_paths = [config.operator_token_path, config.secret_path, *gateway_paths, *key_paths]
     for path in [*shared_paths, *identity_paths]:
-        if (mode := stat.S_IMODE(path.stat().st_mode)) & (stat.S_IRWXG | stat.S_IRWXO):
-            raise InputError(f"{path} holds a secret but has mode {mode:o}; it must be 600")
+        _check_secret_mode(path)
     config.load_operator_token()
     _ = node.first_secret, node.storage_keys  # The node's processes inherit them.
     config.load_authority("device")
@@ -72,6 +73,17 @@ def _check_credentials(node: Node) -> None:
     for path in gateway_paths:
         with report_corruption(path):
             ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(path)
+
+
+def _check_secret_mode(path: Path) -> None:
+    """Kubernetes gives a Secret's files to root, and to a supplementary group of the process."""
+    status = path.stat()
+    is_own_group = status.st_gid in (os.getegid(), *os.getgroups())
+    if status.st_mode & (stat.S_IRWXO if is_own_group else stat.S_IRWXO | stat.S_IRWXG):
+        raise InputError(
+            f"{path} holds a secret but has mode {stat.S_IMODE(status.st_mode):o} and group "
+            f"{status.st_gid}; it must be 600, or 640 with a group of the node's user"
+        )
 
 
 def _check_topology(node: Node) -> None:

@@ -43,7 +43,7 @@ class Record(msgspec.Struct, frozen=True, array_like=True):
 
 
 RecordT = TypeVar("RecordT", bound=Record)
-Role = Literal["viewer", "operator"]
+Role = Literal["viewer", "operator", "backup"]
 
 
 class Change(Record, frozen=True):

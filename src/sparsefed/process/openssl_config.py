@@ -1,0 +1,15 @@
+"""Keeps the OpenSSL 4.0 of cryptography 50, which Flower requires, from sending session tickets.
+
+They take a TCP segment of their own, which a device's meter must count as a full duplicate.
+"""
+
+import os
+from pathlib import Path
+
+import cryptography
+
+
+def disable_session_tickets() -> None:
+    """Call this before the bindings are imported, when OpenSSL reads its configuration."""
+    if cryptography.__version__.startswith("50."):
+        os.environ["OPENSSL_CONF"] = str(Path(__file__).with_name("openssl.cnf"))
