@@ -170,3 +170,11 @@ also turns the fast pace off and trains the outer shells in every round. Only th
   times, and the leader changed 13 times without an injected fault, each time with a replay. While one node was down,
   the rule had no healthy majority to compare with, and the leader stayed. That is why I delayed its restart. A real
   fleet's contacts do not all start at once, but one that saturates the nodes' links could cause the same. It is not fixed.
+
+## The record log on separate machines
+
+One machine cannot give the nodes cores and disks of their own, a network, or a power loss. The questions:
+
+1. Do three nodes of 4 cores serve 10,000,000 devices at 3,000 contacts/s over a network, through a power loss?
+2. Do 9 nodes serve 2.5 times the contacts of 3?
+3. When a fifth of 10,000,000 devices boot at once and the leader is killed, how soon are they current, and what do the others lose?

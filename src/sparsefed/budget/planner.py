@@ -38,6 +38,7 @@ from sparsefed.budget.recipe import Downlink, Recipe
 from sparsefed.budget.regularization import (
     compute_input_noise,
     count_first_day_nonzeros,
+    count_small_model_nonzeros,
     regularize_recipe,
 )
 from sparsefed.budget.settings import (
@@ -342,6 +343,10 @@ class _Planner:
 
     def _count_nonzeros(self, shell_count: int, pace: Pace) -> int:
         count = math.ceil(self.recipe.uplink_density * self._manifest.shell_bounds[shell_count])
+        count = max(
+            count,
+            count_small_model_nonzeros(self.recipe, self._manifest, shell_count, self.daily_bytes),
+        )
         first_day_count = count_first_day_nonzeros(self.recipe, self._manifest, self.daily_bytes)
         return max(count, first_day_count) if pace.is_first_day else count
 

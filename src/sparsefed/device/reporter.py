@@ -3,6 +3,7 @@
 import dataclasses
 import functools
 import math
+from typing import NamedTuple
 
 from sparsefed.device.agent import Agent
 from sparsefed.device.host import Host
@@ -16,9 +17,15 @@ from sparsefed.units import SECONDS_PER_HOUR
 
 _ERROR_RATIO_SECONDS = 6.0 * SECONDS_PER_HOUR
 _VERSION_FACTOR = 1.5
-_NO_PERCENTS = None, None
+_MAXIMUM_LOSS = 1e30
 
-_Percents = tuple[int | None, int | None]
+
+class _Errors(NamedTuple):
+    """The fields of `CheckIn`."""
+
+    error_percent: int | None = None
+    regression_percent: int | None = None
+    loss: float | None = None
 
 
 class Reporter:
@@ -28,15 +35,17 @@ class Reporter:
         self._model, self._served_model = agent.head, agent.model
         self._comparison = CandidateComparison(agent.head, self._create_scorer)
         self._trainer = trainer
+        if set_manifest := getattr(trainer, "set_manifest", None):
+            set_manifest(agent.manifest)
         self._host = host
         self._next_error_uptime = -math.inf
         self._held_version: int | None = None
         self._held_version_count = self._measured_version_count = 0
-        self._unsent_percents: _Percents = _NO_PERCENTS
+        self._unsent_errors = _Errors()
         self._sent_surge_counts: SurgeCounts | None = None
 
     def add_reports(self, check_in: CheckIn) -> CheckIn:
-        error_percent, regression_percent = self._measure_errors()
+        error_percent, regression_percent, loss = self._measure_errors()
         is_busy, surge_counts = self._host.is_busy(), self._host.get_surge_counts()
         self._comparison.follow_assignment(self._served_model.assignment)
         # A host may return NumPy scalars, which the wire format does not encode.
@@ -47,6 +56,7 @@ class Reporter:
             interval_seconds=round(float(self._host.get_interval_seconds())),
             error_percent=error_percent,
             regression_percent=regression_percent,
+            loss=loss,
             surge_counts=None if surge_counts == self._sent_surge_counts else surge_counts,
             impact_counts=self._host.list_impact_counts(),
             comparison=None if is_busy else self._comparison.compare_versions(),
@@ -58,9 +68,13 @@ class Reporter:
         self._comparison.follow_assignment(self._served_model.assignment)
         self._host.record_impact_group(reply.impact_group, check_in.impact_counts)
         # A gateway may store no errors from a verdict query, or from a check-in to be repeated.
-        has_errors = (check_in.error_percent, check_in.regression_percent) != _NO_PERCENTS
+        has_errors = (
+            check_in.error_percent,
+            check_in.regression_percent,
+            check_in.loss,
+        ) != _Errors()
         if has_errors and check_in.pending is None and reply.action is not Action.CHECK_IN:
-            self._unsent_percents = _NO_PERCENTS
+            self._unsent_errors = _Errors()
 
     def receive_threshold(self, reply: Reply) -> None:
         self._host.record_surge_threshold(decode_threshold(reply.surge_threshold))
@@ -72,20 +86,20 @@ class Reporter:
             return TrainerScorer(measure_errors, self._host.get_wall_time())
         return self._host.create_scorer()
 
-    def _measure_errors(self) -> _Percents:
-        """Return the error in percent of the baseline's and of the regression's, if it is due."""
+    def _measure_errors(self) -> _Errors:
+        """Return the errors, if they are due."""
         now = self._host.get_uptime()
         if not self._model.is_usable or self._host.is_busy():
-            return _NO_PERCENTS
+            return _Errors()
         is_new_version = self._model.version != self._held_version
         self._held_version_count += is_new_version
         self._held_version = self._model.version
         # A new model improves with each version, so its first reports are soon out of date.
         is_outdated = self._held_version_count >= _VERSION_FACTOR * self._measured_version_count
         # The gateway attributes a report to the version of its check-in.
-        is_outdated |= is_new_version and self._unsent_percents != _NO_PERCENTS
+        is_outdated |= is_new_version and self._unsent_errors != _Errors()
         if now < self._next_error_uptime and not is_outdated:
-            return self._unsent_percents
+            return self._unsent_errors
         self._next_error_uptime = now + _ERROR_RATIO_SECONDS
         self._measured_version_count = self._held_version_count
         get_weights, shell_count = self._model.get_weights, self._model.shell_count
@@ -98,8 +112,15 @@ class Reporter:
             regression_percent = _convert_to_percent(measure_ratio(get_weights(), shell_count))
         # A gateway stores no report without the first ratio, and the regression is a baseline too.
         percent = regression_percent if percent is None else percent
-        self._unsent_percents = percent, regression_percent
-        return self._unsent_percents
+        loss = None
+        if measure_loss := getattr(self._trainer, "measure_loss", None):
+            loss = _round_loss(measure_loss(get_weights(), shell_count))
+        self._unsent_errors = _Errors(percent, regression_percent, loss)
+        return self._unsent_errors
+
+
+def _round_loss(loss: float | None) -> float | None:
+    return float(f"{loss:.2g}") if loss is not None and abs(loss) < _MAXIMUM_LOSS else None
 
 
 def _convert_to_percent(ratio: float | None) -> int | None:

@@ -13,7 +13,8 @@ class Trainer(Protocol):
     A trainer may also have `measure_regression_ratio`, which is like `measure_error_ratio` with the
     best model that the device can fit alone as the baseline. The coordinator alerts when most
     devices report a ratio above 1. And it may have `set_input_noise`, which gets the plan's
-    `input_noise` before each `train`.
+    `input_noise` before each `train`; `set_manifest`, which gets the cluster's manifest first; and
+    `measure_loss(weights, shell_count)`, whose result `status` shows.
 
     With `measure_squared_errors(weights, shell_count, start_time)`, the device scores the
     candidates of rollouts. It returns the squared error of each row after that Unix time, in order.

@@ -114,6 +114,14 @@ def list_round_fields(status: ClusterStatus) -> Fields:
     }
 
 
+def list_loss_fields(fleet: FleetSummary | None) -> dict[str, str]:
+    if fleet is None or (loss := fleet.loss) is None:
+        return {}
+    source = f"the median loss of {loss.report_count:,} devices"
+    source = "the loss of one device" if loss.report_count == 1 else source
+    return {"Loss": f"{loss.median:.2g} at version {loss.median_version}, {source}"}
+
+
 def list_privacy_fields(status: ClusterStatus, fleet: FleetSummary | None) -> Fields:
     """Return only the settings that are in use."""
     fields = {}

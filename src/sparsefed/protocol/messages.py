@@ -188,6 +188,8 @@ class CheckIn:
     """Wire bytes, beyond `spent_bytes`, that the meter keeps for the device's other models."""
     impact_counts: tuple[ImpactCounts, ...] = ()
     """With an `impact_group`: the finished days, until a reply arrives."""
+    loss: float | None = None
+    """Of an own model's active version on the device's data, to two significant digits."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -24,7 +24,7 @@ from sparsefed.protocol.messages import UpdateHeader, Verdict
 from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
 
 ETHERNET_PACKET_BYTES = 66
-FAST_RECIPE = Recipe(server_rate=64.0)
+FAST_RECIPE = Recipe(server_rate=64.0, weight_decay=0.06, fixed_names=("uplink_density",))
 HOURLY = Settings(
     daily_bytes=10_000_000, round_seconds=SECONDS_PER_HOUR, quorum=1, recipe=FAST_RECIPE
 )

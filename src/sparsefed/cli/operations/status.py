@@ -80,6 +80,7 @@ def _describe_cluster(client: OperatorClient) -> tuple[object, str]:
         ],
         "fleet": _convert_fleet(fleet) if fleet else None,
         "gain": total["gain"],
+        "loss": fleet.loss.median if fleet and fleet.loss else None,
         "surges": total["surges"],
         "models": models,
         "quality": [
@@ -90,7 +91,9 @@ def _describe_cluster(client: OperatorClient) -> tuple[object, str]:
     sections = [
         "\n".join([get_severity(findings).headline, *lines]),
         format_fields(
-            presentation.list_round_fields(status) | presentation.list_privacy_fields(status, fleet)
+            presentation.list_round_fields(status)
+            | presentation.list_loss_fields(fleet)
+            | presentation.list_privacy_fields(status, fleet)
         ),
         _format_totals(fleet, presentation.tabulate_tiers),
         format_table(presentation.tabulate_nodes(status)),

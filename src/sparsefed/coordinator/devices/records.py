@@ -167,6 +167,13 @@ class ErrorReport(Record, frozen=True, gc=False):
     cannot_compare: bool = False
 
 
+class LossReport(Record, frozen=True, gc=False):
+    """The loss that an own model's trainer has measured with `version`."""
+
+    version: int
+    loss: float
+
+
 class ServingReport(Record, frozen=True, gc=False):
     """The version that forecasts, and the device's last `Comparison` for a rollout."""
 
@@ -257,6 +264,7 @@ class ModelProgress(Record, frozen=True, gc=False):
     serving_report: ServingReport | None = None
     """None while the head forecasts."""
     impact_report: ImpactReport | None = None
+    loss_report: LossReport | None = None
 
 
 _NO_PROGRESS = ModelProgress()

@@ -5,7 +5,13 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from sparsefed.coordinator.devices.records import AgentReport, Contact, DeviceRecord, ErrorReport
+from sparsefed.coordinator.devices.records import (
+    AgentReport,
+    Contact,
+    DeviceRecord,
+    ErrorReport,
+    LossReport,
+)
 from sparsefed.coordinator.devices.totals.activity import has_missed_update
 from sparsefed.coordinator.downloads.catch_up import (
     DifferenceReader,
@@ -208,6 +214,8 @@ async def _decide_reply(
     progress = replace(
         changed_record.progress, contact=contact, error_report=error_report, serving_report=serving
     )
+    if check_in.loss is not None:
+        progress = replace(progress, loss_report=LossReport(contact.version, check_in.loss))
     return Decision(reply, replace(changed_record, agent=agent, progress=progress))
 
 

@@ -91,6 +91,9 @@ class OwnModel:
 
         return TrainerScorer(measure_squared_errors, start_time)
 
+    def measure_loss(self, weights: Floats, shell_count: int) -> float | None:
+        return self._measure_ratio("measure_loss", weights, shell_count)
+
     def create_predictor(self, model: ModelSlice | None, row_count: int) -> DevicePredictor:
         """Return the outputs of `model` on a device that has the first `row_count` rows."""
         return DevicePredictor(partial(self._predict, model, row_count))

@@ -44,6 +44,7 @@ from sparsefed.coordinator.devices.totals.summary import (
     LISTED_SITE_COUNT,
     FleetSummary,
     GroupSummary,
+    LossSummary,
     is_outage,
 )
 from sparsefed.coordinator.models.records import ErrorReports
@@ -90,6 +91,7 @@ class FleetScan:
         self._counters = kernel.create_counters(0, self.device_count)
         self._site_rules = np.empty(0, kernel.SITE_RULE_DTYPE)
         self._idle_times = np.empty(0)
+        self.loss: LossSummary | None = None
         self._agent_versions: Counter[int] = Counter()
         self._samples = [np.empty(0, _SAMPLE_DTYPE)]
 
@@ -180,6 +182,10 @@ class FleetScan:
         versions, head = self._sample["report_version"], self.view.head
         is_current = (head.model_version <= versions) & (versions <= head.version)
         return np.asarray(self._sample[is_current & (self._sample["report_percent"] != NO_PERCENT)])
+
+    def sample_devices(self, count: int) -> list[int]:
+        """Return the numbers of at most `count` devices that have checked in, evenly spaced."""
+        return list(self._sample["number"][:: len(self._sample) // count + 1].tolist())
 
     def list_surge_reporters(self) -> list[int]:
         """Return the numbers of the sampled devices that have a surge report."""
@@ -285,6 +291,7 @@ class FleetScan:
             },
             maximum_budget_share=float(extremes[kernel.MAXIMUM_SHARE]),
             current_model_count=int(fleet[kernel.CURRENT_MODELS]),
+            loss=self.loss,
             unshared_count=int(fleet[kernel.UNSHARED]),
             spent_count=int(fleet[kernel.SPENT]),
             retired_secret_count=int(fleet[kernel.RETIRED_SECRETS]),

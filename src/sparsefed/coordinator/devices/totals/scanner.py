@@ -6,6 +6,7 @@ import time
 from collections import deque
 from collections.abc import Callable
 from functools import partial
+from statistics import median_low
 from typing import Any, TypeVar
 
 import numpy as np
@@ -15,6 +16,7 @@ from sparsefed.coordinator.devices.table import RecordTable, TableUnavailableErr
 from sparsefed.coordinator.devices.totals import kernel
 from sparsefed.coordinator.devices.totals.directory import DeviceDirectory
 from sparsefed.coordinator.devices.totals.scan import SAMPLE_SIZE, FleetScan
+from sparsefed.coordinator.devices.totals.summary import LossSummary
 from sparsefed.coordinator.models.records import Head
 from sparsefed.coordinator.state.cluster_secrets import read_secrets
 from sparsefed.coordinator.state.context import CoordinatorContext
@@ -78,6 +80,8 @@ class FleetScanner:
                 add_rows = await asyncio.to_thread(kernel.compile_kernel)
                 await asyncio.to_thread(scan.prepare_kernel, add_rows)
                 await self._add_devices(scan, _COMPILED_PAGE_SIZE, add_rows)
+            if "forecaster" not in context.manifest.attributes:
+                scan.loss = await self._read_loss(scan)
             self.latest, self.start_time, self.end_time = scan, start_time, time.monotonic()
             return scan
 
@@ -99,6 +103,22 @@ class FleetScanner:
         directory = scan.directory
         while (count := min(scan.device_count - directory.id_count, 16 * _PAGE_SIZE)) > 0:
             await self._read_table(directory, partial(directory.add_ids, count=count))
+
+    async def _read_loss(self, scan: FleetScan) -> LossSummary | None:
+        devices = await self.context.devices.read_optional(scan.sample_devices(_PAGE_SIZE))
+        reports = [
+            report
+            for device in filter(None, devices)
+            if (report := device.record.progress.loss_report)
+            and scan.view.head.model_version <= report.version <= scan.view.head.version
+        ]
+        if not reports:
+            return None
+        return LossSummary(
+            median_low(report.loss for report in reports),
+            median_low(report.version for report in reports),
+            len(reports),
+        )
 
     async def _add_devices(self, scan: FleetScan, page_size: int, add_rows: kernel.Kernel) -> None:
         def read_page(table: RecordTable, start: int) -> tuple[NDArray[Any], NDArray[np.uint32]]:

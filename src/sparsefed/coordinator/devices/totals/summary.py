@@ -112,6 +112,14 @@ def is_outage(connected_count: Any, unreachable_count: Any, stopped_count: Any) 
     return (connected_count == 0) & (unreachable_count > stopped_count)
 
 
+class LossSummary(msgspec.Struct, frozen=True):
+    """The latest reports of a sample of the devices."""
+
+    median: float
+    median_version: int
+    report_count: int
+
+
 class FleetSummary(msgspec.Struct, frozen=True, kw_only=True):
     time: float
     """The cluster's time at the start of the scan."""
@@ -146,3 +154,5 @@ class FleetSummary(msgspec.Struct, frozen=True, kw_only=True):
     """Devices with sharing `none`, by their enrollment or their site."""
     spent_count: int = 0
     """Devices whose allowance of randomized updates is spent."""
+    loss: LossSummary | None = None
+    """None unless an own model's trainers report one."""

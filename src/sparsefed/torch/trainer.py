@@ -1,0 +1,133 @@
+"""A `sparsefed.Trainer` for a PyTorch module."""
+
+import math
+from collections.abc import Callable, Iterable
+from functools import partial
+from typing import Any
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import nn
+
+from sparsefed.errors import InputError
+from sparsefed.model.layout import flatten_slice, unflatten_slice
+from sparsefed.model.manifest import Manifest
+from sparsefed.torch.manifest import create_manifest
+from sparsefed.torch.scaled_axes import Inputs
+from sparsefed.torch.slices import STATISTICS_LAYERS, create_slice, list_tensors
+
+Batch = tuple[torch.Tensor | Inputs, Any]
+OptimizerFactory = Callable[[Iterable[nn.Parameter]], torch.optim.Optimizer]
+
+_DEFAULT_LEARNING_RATE = 0.35  # The recipe's.
+_CHANGE_NORM_LIMIT = 0.1
+"""Half of the default `norm_bound`. A larger change would wait in the residual, and arrive late."""
+_EVALUATION_BATCH_COUNT = 8
+
+
+class ModuleTrainer:
+    """Trains copies of `module` at the device's width. `module` itself does not change.
+
+    Args:
+        get_batch: Returns random `(inputs, targets)` of the device's data, or None without any.
+        loss: Takes the module's result and the targets.
+        create_optimizer: Takes the parameters. The recipe's `learning_rate` scales its rate, by 1
+            at the default.
+    """
+
+    def __init__(
+        self,
+        module: nn.Module,
+        get_batch: Callable[[], Batch | None],
+        loss: Callable[[Any, Any], torch.Tensor] = nn.functional.mse_loss,
+        create_optimizer: OptimizerFactory = torch.optim.Adam,
+    ) -> None:
+        self._module = module
+        self._get_batch = get_batch
+        self._loss = loss
+        self._create_optimizer = create_optimizer
+        self._manifest: Manifest | None = None
+
+    def set_manifest(self, manifest: Manifest) -> None:
+        """The agent passes the cluster's manifest. Raises InputError if it is another module's."""
+        shapes = {name: tuple(tensor.shape) for name, tensor in list_tensors(self._module).items()}
+        expected_shapes = {spec.name: spec.shape for spec in manifest.tensors}
+        for name in [*expected_shapes, *dict(self._module.named_parameters())]:
+            if shapes.get(name) != expected_shapes.get(name):
+                raise InputError(
+                    f"tensor {name!r} has the shape {shapes.get(name)} in the module, "
+                    f"but {expected_shapes.get(name)} in the cluster's manifest"
+                )
+        self._manifest = manifest
+
+    def load_module(self, weights: NDArray[np.float32], shell_count: int) -> nn.Module:
+        """Return a module for inference, with normalization statistics of this device's data."""
+        module = self._create_module(weights, shell_count).eval()
+        layers = [layer for layer in module.modules() if isinstance(layer, STATISTICS_LAYERS)]
+        momenta = [layer.momentum for layer in layers]
+        for index, (inputs, _) in enumerate(self._list_batches() if layers else ()):
+            for layer in layers:
+                layer.train().momentum = 1 / (index + 1)
+            with torch.no_grad():
+                _call_module(module, inputs)
+        for layer, momentum in zip(layers, momenta, strict=True):
+            layer.eval().momentum = momentum
+        return module
+
+    def train(
+        self,
+        weights: NDArray[np.float32],
+        shell_count: int,
+        step_count: int,
+        learning_rate: float,
+        seed: int,
+        should_continue: Callable[[], bool],
+    ) -> bool:
+        module = self._create_module(weights, shell_count).train()
+        optimizer = self._create_optimizer(module.parameters())
+        for group in optimizer.param_groups:
+            group["lr"] *= learning_rate / _DEFAULT_LEARNING_RATE
+        has_data = False
+        for _ in range(step_count):
+            if not should_continue() or (batch := self._get_batch()) is None:
+                break
+            optimizer.zero_grad()
+            loss = self._loss(_call_module(module, batch[0]), batch[1])
+            if loss.isfinite():  # One missing value must not discard the other batches.
+                torch.autograd.backward(loss)
+                optimizer.step()
+                has_data = True
+        arrays = {name: value.detach().float().numpy() for name, value in module.named_parameters()}
+        change = flatten_slice(self._get_manifest(), arrays, shell_count) - weights
+        weights += change / max(float(np.linalg.norm(change)) / _CHANGE_NORM_LIMIT, 1)
+        return has_data
+
+    def measure_error_ratio(self, weights: NDArray[np.float32], shell_count: int) -> None:
+        """A loss has no baseline."""
+
+    @torch.no_grad()
+    def measure_loss(self, weights: NDArray[np.float32], shell_count: int) -> float | None:
+        call_module = partial(_call_module, self.load_module(weights, shell_count))
+        losses = [float(self._loss(call_module(inputs), y)) for inputs, y in self._list_batches()]
+        finite_losses = list(filter(math.isfinite, losses))
+        return sum(finite_losses) / len(finite_losses) if finite_losses else None
+
+    def _get_manifest(self) -> Manifest:
+        self._manifest = self._manifest or create_manifest(self._module)
+        return self._manifest
+
+    def _create_module(self, weights: NDArray[np.float32], shell_count: int) -> nn.Module:
+        manifest = self._get_manifest()
+        module = create_slice(self._module, manifest.tensors, manifest.widths[shell_count - 1])
+        tensors = list_tensors(module)
+        for name, values in unflatten_slice(manifest, weights, shell_count).items():
+            tensors[name].data.copy_(torch.tensor(values))
+        return module
+
+    def _list_batches(self) -> list[Batch]:
+        return list(filter(None, (self._get_batch() for _ in range(_EVALUATION_BATCH_COUNT))))
+
+
+def _call_module(module: nn.Module, inputs: torch.Tensor | Inputs) -> Any:
+    return module(*inputs) if isinstance(inputs, tuple) else module(inputs)
