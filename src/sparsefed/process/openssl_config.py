@@ -4,12 +4,11 @@ They take a TCP segment of their own, which a device's meter must count as a ful
 """
 
 import os
+from importlib.metadata import version
 from pathlib import Path
-
-import cryptography
 
 
 def disable_session_tickets() -> None:
-    """Call this before the bindings are imported, when OpenSSL reads its configuration."""
-    if cryptography.__version__.startswith("50."):
+    """Call this before cryptography is imported, when OpenSSL reads its configuration."""
+    if version("cryptography").startswith("50."):
         os.environ["OPENSSL_CONF"] = str(Path(__file__).with_name("openssl.cnf"))
