@@ -63,7 +63,7 @@ def test_model_is_added_operated_replaced_and_removed_beside_the_default_one(cre
     assert fleet.client.select_model("second").get_device("ap-2").state == "never_seen"
     assert "25%" in fleet.read_output("status")
 
-    fleet.read_output("pause", "--model", "second")
+    assert "still train: default" in fleet.read_output("pause", "--model", "second")
     fleet.read_output("configure", "--daily-bytes", 8_000_000)
     fleet.read_output("configure", "--model", "second", "--budget-share", 0.5)
     versions = fleet.get_versions()
@@ -151,8 +151,9 @@ def test_backup_holds_every_model_and_an_update_that_arrives_during_it(
     clock = fleet.client.request("GET", "/v1/clock", None, Clock)
 
     lose_all_disks(fleet)
-    restore_backup(fleet.client, path, simulated_clock=clock)
+    restore_backup(fleet.client, path, setting_changes={"paused": True}, simulated_clock=clock)
     fleet.cluster.wait_until_ready()
+    assert [model.paused for model in fleet.client.list_models()] == [True, True]
 
     assert [item.sum_digests for item in second.list_versions()[: len(records)]] == [
         item.sum_digests for item in records
@@ -160,6 +161,8 @@ def test_backup_holds_every_model_and_an_update_that_arrives_during_it(
     assert [item.sequence for item in staged] == [
         second.get_device_records([0])[0].receipt.sequence
     ]
+    for name in versions:
+        fleet.read_output("resume", "--model", name)
     fleet.run_hours(4 - is_removed)  # Both end before the day does.
     for name, version in versions.items():
         assert device.get_version(name) > version + 1

@@ -202,12 +202,7 @@ def list_site_fields(status: ClusterStatus, name: str, group: GroupSummary) -> F
     return fields
 
 
-def tabulate_models(models: list[ModelStatus]) -> TextTable:
-    def describe_state(model: ModelStatus) -> str:
-        if model.is_worse_than_regression:
-            return "worse than the regression"
-        return "paused" if model.paused else "training"
-
+def tabulate_models(models: list[ModelStatus], headlines: dict[str, str]) -> TextTable:
     rows: list[tuple[str, ...]] = [
         (
             model.name,
@@ -215,11 +210,11 @@ def tabulate_models(models: list[ModelStatus]) -> TextTable:
             f"{model.budget_share:.0%}",
             f"{model.minimum_tier} MB",
             str(model.version),
-            describe_state(model),
+            headlines[model.name] + ", paused" * model.paused,
         )
         for model in models
     ]
-    return TextTable(("Model", "Parameters", "Share", "From tier", "Version", "State"), rows)
+    return TextTable(("Model", "Parameters", "Share", "From tier", "Version", "Health"), rows)
 
 
 def tabulate_nodes(status: ClusterStatus) -> TextTable:

@@ -69,8 +69,10 @@ def _describe_cluster(client: OperatorClient) -> tuple[object, str]:
     # First, because its scan updates the alert in the status.
     fleet = client.get_fleet(limit_sites=True)
     status = client.get_status()
-    models = client.list_models()
-    findings = remove_repetitions(list_findings(status, fleet))
+    findings, models = remove_repetitions(list_findings(status, fleet)), client.list_models()
+    headlines = {models[0].name: get_severity(findings).headline}
+    if len(models) > 1:
+        headlines = {item.name: _read_headline(client.select_model(item.name)) for item in models}
     total = _convert_group(fleet.total if fleet else GroupSummary())
     data = msgspec.structs.asdict(status) | {
         "phase": status.phase,
@@ -82,7 +84,9 @@ def _describe_cluster(client: OperatorClient) -> tuple[object, str]:
         "gain": total["gain"],
         "loss": fleet.loss.median if fleet and fleet.loss else None,
         "surges": total["surges"],
-        "models": models,
+        "models": [
+            msgspec.structs.asdict(model) | {"health": headlines[model.name]} for model in models
+        ],
         "quality": [
             msgspec.structs.asdict(record) for record in client.list_quality(status.version)
         ],
@@ -99,7 +103,7 @@ def _describe_cluster(client: OperatorClient) -> tuple[object, str]:
         format_table(presentation.tabulate_nodes(status)),
     ]
     if len(models) > 1:
-        sections.append(format_table(presentation.tabulate_models(models)))
+        sections.append(format_table(presentation.tabulate_models(models, headlines)))
     if fleet and fleet.agent_versions:
         sections.append(format_table(presentation.tabulate_agent_versions(fleet)))
     if status.sites:
@@ -107,6 +111,11 @@ def _describe_cluster(client: OperatorClient) -> tuple[object, str]:
     if fleet and fleet.fault_counts:
         sections.append(format_table(presentation.tabulate_faults(fleet)))
     return data, "\n\n".join(sections)
+
+
+def _read_headline(client: OperatorClient) -> str:
+    fleet = client.get_fleet(limit_sites=True)
+    return get_severity(list_findings(client.get_status(), fleet)).headline
 
 
 def _convert_fleet(fleet: FleetSummary) -> dict[str, Any]:

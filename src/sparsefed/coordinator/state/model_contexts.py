@@ -20,10 +20,10 @@ from sparsefed.coordinator.state.transactions import run_query
 from sparsefed.coordinator.state.view import ModelRemovedError
 from sparsefed.protocol.manifest_transfer import decompress_manifest
 from sparsefed.protocol.messages import DEFAULT_MODEL_ID
-from sparsefed.storage.metadata import MetadataStore
+from sparsefed.storage.metadata import MetadataStore, MetadataUnavailableError
 from sparsefed.storage.watches import repeat_on_change
 
-_RESTART_SECONDS = 5.0
+_RETRY_SECONDS, _RESTART_SECONDS = 0.2, 5.0
 
 _logger = structlog.get_logger()
 
@@ -56,7 +56,7 @@ async def load_context(context: CoordinatorContext, model_id: int) -> Coordinato
 
 
 async def run_for_added_models(context: CoordinatorContext, run: ModelTask) -> NoReturn:
-    """Keep one task of `run` for each added model. A task's error only restarts that task."""
+    """Keep one task of `run`, which never returns, for each added model. An error restarts it."""
     tasks: dict[int, tuple[CoordinatorContext, asyncio.Task[None]]] = {}
 
     async def repeat_task(model_context: CoordinatorContext) -> None:
@@ -64,9 +64,11 @@ async def run_for_added_models(context: CoordinatorContext, run: ModelTask) -> N
             while True:
                 try:
                     await run(model_context)
+                except MetadataUnavailableError:
+                    await asyncio.sleep(_RETRY_SECONDS)
                 except Exception:
                     _logger.exception("model_task_failed")
-                await asyncio.sleep(_RESTART_SECONDS)
+                    await asyncio.sleep(_RESTART_SECONDS)
 
     async def update_tasks() -> None:
         # A replacement writes the settings too.

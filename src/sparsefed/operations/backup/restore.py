@@ -243,6 +243,11 @@ class Restorer:
             check_model_settings(control, settings)
             # The sites are checked once their final budgets are known.
             control = apply_settings(manifest, dataclasses.replace(view, sites={}), settings)
+        for model in control.models.added if request.setting_changes.get("paused") else ():
+            paused = replace(model.settings, paused=True)
+            control = replace(
+                control, models=control.models.replace_settings(model.model_id, paused)
+            )
         records = [self._node.load_site_budgets()]
         records += [request.directory.site_budgets] if request.directory else []
         recorded = [budgets for budgets in records if budgets is not None]

@@ -30,7 +30,7 @@ from sparsefed.coordinator.state.model_shares import (
 )
 from sparsefed.coordinator.state.records import Control
 from sparsefed.coordinator.state.site_budgets import check_sites
-from sparsefed.coordinator.state.view import ClusterView, compare_plan, read_view, read_view_with
+from sparsefed.coordinator.state.view import ClusterView, compare_plan, read_view
 from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
 from sparsefed.operations.changes.model import (
@@ -99,9 +99,8 @@ async def remove_model(context: CoordinatorContext, name: str) -> bool:
 async def list_models(context: CoordinatorContext) -> list[ModelStatus]:
     async def read_status(model_id: int) -> ModelStatus:
         selected = await load_context(context, model_id)
-        view, results = await read_view_with(selected, [selected.model.health])
-        health, settings = results.get_result(selected.model.health), view.control.settings
-        added = view.control.models.find_by_id(model_id)
+        view = await read_view(selected)
+        settings, added = view.control.settings, view.control.models.find_by_id(model_id)
         return ModelStatus(
             name=added.name if added else DEFAULT_MODEL_NAME,
             model_id=model_id,
@@ -110,7 +109,6 @@ async def list_models(context: CoordinatorContext) -> list[ModelStatus]:
             parameter_count=selected.manifest.parameter_count,
             version=view.head.version,
             paused=settings.paused,
-            is_worse_than_regression=health is not None and health.is_worse,
         )
 
     registry = await read_registry(context.metadata)

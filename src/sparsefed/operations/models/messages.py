@@ -25,4 +25,3 @@ class ModelStatus(msgspec.Struct, frozen=True, kw_only=True):
     parameter_count: int
     version: int
     paused: bool
-    is_worse_than_regression: bool
