@@ -30,20 +30,29 @@ the low bits of the floating-point arithmetic, for which there is no proof.
 import functools
 import math
 from collections.abc import Callable
-from statistics import NormalDist
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.compression.top_k import select_top_k
 
+if TYPE_CHECKING:
+    from statistics import NormalDist
+
 RandomSource = Callable[[int], bytes]
 """Returns so many random bytes. On a real device, it is `os.urandom`."""
 
-_NORMAL = NormalDist()
 _SPLIT_COUNT = 200
 _CHUNK_SIZE = 1 << 14
+
+
+@functools.cache
+def _get_normal() -> "NormalDist":
+    # The module and its imports take 0.5 MB, which a device without local privacy saves.
+    from statistics import NormalDist
+
+    return NormalDist()
 
 
 class Calibration(NamedTuple):
@@ -55,13 +64,13 @@ class Calibration(NamedTuple):
     @property
     def threshold(self) -> float:
         """gamma."""
-        return -_NORMAL.inv_cdf(self.tail_probability)
+        return -_get_normal().inv_cdf(self.tail_probability)
 
     @property
     def mean_component(self) -> float:
         """m."""
         cap, tail = self
-        return _NORMAL.pdf(self.threshold) * (cap / tail - (1 - cap) / (1 - tail))
+        return _get_normal().pdf(self.threshold) * (cap / tail - (1 - cap) / (1 - tail))
 
 
 @functools.cache
@@ -90,9 +99,9 @@ def draw_sample(
     change /= math.sqrt(_compute_dot_product(change, change))
     branch, position = _draw_uniform(2, source).tolist()
     if branch < calibration.cap_probability:
-        alpha = -_NORMAL.inv_cdf(position * calibration.tail_probability)
+        alpha = -_get_normal().inv_cdf(position * calibration.tail_probability)
     else:
-        alpha = _NORMAL.inv_cdf(position * (1 - calibration.tail_probability))
+        alpha = _get_normal().inv_cdf(position * (1 - calibration.tail_probability))
     sample = np.empty_like(change)
     _fill_normal(sample, source)
     change *= alpha - _compute_dot_product(sample, change)
