@@ -22,6 +22,7 @@ from sparsefed.access_point.termination import defer_termination
 from sparsefed.access_point.width.control import WidthControl
 from sparsefed.access_point.width.widening_file import WideningFile
 from sparsefed.device.agent import Agent
+from sparsefed.device.allocation import trim_agent_heap
 from sparsefed.device.host import Host
 from sparsefed.files import delete_temporary_files
 from sparsefed.forecasting.architecture import ForecasterConfig
@@ -149,6 +150,7 @@ class ForecastHost(Host):
             self.forecaster,
             lambda: create_history(self.source.get_telemetry(), self.forecaster),
             self._width_control.policy if self._width_control else None,
+            keeps_fits=False,
         )
 
     def list_impact_counts(self) -> tuple[ImpactCounts, ...]:
@@ -180,6 +182,8 @@ class ForecastHost(Host):
         self.source.freshness.record_coordinator_time(unix_time)
 
     def poll(self) -> None:
+        if self._model.is_training:
+            self.stream.release_calibration()
         # The fits must follow the first version before training starts, which has no room for them.
         was_usable, self._was_usable = self._was_usable, self._model.is_usable
         if self.get_uptime() >= self._next_poll_uptime or was_usable != self._was_usable:
@@ -236,6 +240,8 @@ class ForecastHost(Host):
         with self._record_errors(DeviceFault.OUTPUT, "write forecasts to standard output"):
             self._output.flush()
         self.source.confirm_forecasts()
+        if forecasts and self._model.is_training:
+            trim_agent_heap()
 
     @contextmanager
     def _record_errors(self, kind: DeviceFault, action: str) -> Iterator[None]:

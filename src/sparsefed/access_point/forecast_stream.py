@@ -116,6 +116,9 @@ class ForecastStream:
         """Do one short step of a due calibration. Return whether there was one to do."""
         return self._predictor.update_calibration(is_busy)
 
+    def release_calibration(self) -> None:
+        self._predictor.release_calibration()
+
     def _generate_lines(
         self, outputs: Outputs, origin_times: Values, horizon_seconds: float
     ) -> Iterator[Forecast]:

@@ -17,6 +17,7 @@ from typing import Protocol
 
 import numpy as np
 
+from sparsefed.device.allocation import trim_agent_heap
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.blocks import Block, BlockFits, History, generate_blocks
 from sparsefed.forecasting.candidates import GuardInputs, SampleForecasts, list_batches
@@ -141,6 +142,12 @@ class GuardedPredictor:
         With `is_busy`, only the guard is refitted.
         """
         return next(self._guard_steps, False) or (not is_busy and next(self._upper_steps, False))
+
+    def release_calibration(self) -> None:
+        """Free the arrays of an unfinished calibration, if training needs their memory."""
+        if not self._has_spare_memory and self._guard_key is not None:
+            self._cancel_calibration()
+            trim_agent_heap()
 
     def _generate_blocks(self, origin_rows: Rows) -> Iterator[tuple[Block, Rows]]:
         if self._was_usable != self._model.is_usable:  # No fit suits both.

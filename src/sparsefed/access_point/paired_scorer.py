@@ -39,7 +39,10 @@ class PairedScorer:
         forecaster: Forecaster,
         get_history: Callable[[], History],
         width_policy: WidthPolicy | None,
+        keeps_fits: bool = True,
     ) -> None:
+        """`keeps_fits` saves half of a call's time, for 0.3 MB between the calls."""
+        self._keeps_fits = keeps_fits
         self._config, self._forecaster, self._get_history = config, forecaster, get_history
         self._width_policy, self._sums, self._fits = width_policy, PairedSums(), BlockFits()
         self._last_time: float | None = None
@@ -56,7 +59,8 @@ class PairedScorer:
         policy = self._width_policy or _assume_policy(history.whole_target)
         for block, rows in generate_blocks(self._config, history, origins):
             block.adopt_fits(self._fits)
-            self._fits, block_origins, origins = block.fits, *np.split(origins, [len(rows)])
+            self._fits = block.fits if self._keeps_fits else self._fits
+            block_origins, origins = np.split(origins, [len(rows)])
             if block.has_fit:
                 outputs = self._predict_rows(block, rows, loaders, shell_count, policy.capacity)
                 sums = self._compare_outputs(history, block_origins, policy, *outputs)

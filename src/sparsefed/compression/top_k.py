@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-_CHUNK_SIZE = 1 << 17
+_CHUNK_SIZE = 1 << 15  # Its temporaries add to the peak of the smallest tier's memory.
 _SAMPLE_SIZE = 1 << 14
 
 

@@ -11,6 +11,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 from numpy.typing import NDArray
 
+from sparsefed.device.allocation import trim_agent_heap
 from sparsefed.device.local_model import LocalModel
 from sparsefed.device.observer import Observer
 from sparsefed.device.serving.served_model import ServedModel
@@ -189,4 +190,5 @@ class Agent:
             has_data = trainer.train(
                 weights, shell_count, step_count, assignment.learning_rate, seed, should_continue
             )
+        trim_agent_heap()  # The compression that follows is the peak of the memory.
         return workspace if has_data else None

@@ -25,10 +25,15 @@ def allocate_weights(size: int) -> NDArray[np.float32]:
     byte_count = size * np.dtype(np.float32).itemsize
     if byte_count not in _MAPPED_BYTES:
         return np.zeros(size, np.float32)
-    if _trims_heap:
-        trim_heap()
+    trim_agent_heap()
     flags = mmap.MAP_PRIVATE | mmap.MAP_POPULATE
     return np.frombuffer(mmap.mmap(-1, byte_count, flags), np.float32)
+
+
+def trim_agent_heap() -> None:
+    """Call `trim_heap` in the process of one agent, and nothing in a simulator."""
+    if _trims_heap:
+        trim_heap()
 
 
 def trim_heap() -> None:
