@@ -21,7 +21,7 @@ class LatticeStream:
         return self._byte_count // self._dtype.itemsize
 
     def __getitem__(self, part: slice) -> Lattice:
-        data, size = b"", (part.stop - part.start) * self._dtype.itemsize
+        data, size = bytearray(), (part.stop - part.start) * self._dtype.itemsize
         while len(data) < size and not self._inflater.eof:
             deflated = self._inflater.unconsumed_tail or self._file.read(io.DEFAULT_BUFFER_SIZE)
             data += self._inflater.decompress(deflated, size - len(data))
