@@ -80,6 +80,7 @@ No node repaired blobs before the migration had ended, although its chunks are t
 A profile showed three kinds of repeated work. Each voter checked the old database again 2 s after its start. A second node kept converting batches that the first
 committed. And `msgspec.convert` took half of a conversion (37 µs before, 28 after). With 200,000 devices and three nodes on three busy cores, alternating, the outage was 50, 42 and 48 s
 before and 43, 40 and 39 s after. Of those, 16 to 18 s are still the check of the old database and etcd's start, and etcd needs about 90 ms for each batch's comparisons and deletions.
+The check takes 15 µs a record on a busy core, and no line of it has a tenth of that, so it would need compiled code.
 
 ## Fault runs
 
@@ -92,5 +93,5 @@ Seeds 45000 to 45039 all passed at `0b77d9d4`, beside the test suite. Before tha
 |---|---|---|
 | 41002 | The next commit came 38 s after a kill | It ran at a low priority, and a node's imports took 14 s. Not examined further |
 | 42022 | 36 s | A new leader served after 5 s, but the automatic quorum had just risen from 3 to 52, as it did once more without a fault |
-| 42033 | 41 s after a restore | The restored records looked overdue, so training was suspended until the devices had checked in. They now count for one period |
+| 42033 | 41 s after a restore | The restored records looked overdue, so training was suspended until the devices had checked in. They now count for one period, and the seed passes with 5 s |
 | 43011 | An agent discarded its weights without a restore | The check was wrong: the agent had missed two replacements that led back to its model. With the corrected check, the record passes |
