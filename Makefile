@@ -1,7 +1,9 @@
 PYTHON ?= python3
 BIN := .venv/bin
-PIP_INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check \
+PIP_INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check --no-compile \
 	--constraint requirements.lock
+# pip compiles on one core. Like it, ignore the files for other versions of Python.
+COMPILE_PACKAGES := $(BIN)/python -m compileall -qq -j "$$(nproc)" .venv/lib 2>/dev/null || true
 EMULATED_PYTHONS := .venv/emulated/arm64/python .venv/emulated/armhf/python
 
 # The tests start thousands of interpreters, and each would compile the source again.
@@ -59,10 +61,12 @@ $(BIN)/pip:
 
 .venv/coordinator.stamp: pyproject.toml requirements.lock | $(BIN)/pip
 	$(PIP_INSTALL) --editable ".[coordinator]"
+	@$(COMPILE_PACKAGES)
 	@touch $@
 
 .venv/development.stamp: .venv/coordinator.stamp
 	$(PIP_INSTALL) --editable ".[coordinator,development]"
+	@$(COMPILE_PACKAGES)
 	@touch $@
 
 $(BIN)/etcd: | $(BIN)/pip

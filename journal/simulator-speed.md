@@ -192,10 +192,10 @@ final evaluations, and 7 s for the audit and the report.
   largest line of the residual's log 3% (`experiments/device/contact_cost.py`). I changed neither.
 
 Not built: an audit during the final evaluations saves at most 4.5 s, and holds the shards' memory meanwhile. Fits ahead of a contact would mostly be wasted, because
-only a tenth to a half of the devices that wake in a window train.
+only a tenth to two thirds of the devices that wake in a window train.
 
 ## The duration of CI
 
-Of 1,508 s, the suite took 1,152, the lowest versions' tests 113, and installations and lint the rest. The downloads now run together, and lint and the lowest versions
-beside the suite. Tests of over a minute start first, from `tests/durations.json`. A guess that was wrong: Numba is no fixed cost of a test's cluster, because small models use no kernel.
+Of 1,508 s, the suite took 1,152, the lowest versions' tests 113, and installations and lint the rest. The downloads now run together, packages are compiled on all cores, and lint and the lowest versions
+run beside the suite. Tests of over a minute start first, from `tests/durations.json`. A guess that was wrong: Numba is no fixed cost of a test's cluster, because small models use no kernel.
 A node's 1.5 s are imports. More than 16 workers were not tried, because a test that fails under load costs more than the minutes.
