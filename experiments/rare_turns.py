@@ -40,7 +40,8 @@ class LargeFleet(CompiledFederation):
     def set_pace(self, pace: Pace) -> None:
         plan = create_plan(self.manifest, SETTINGS, dict.fromkeys(TIERS, 333_333), pace=pace)
         own = self.create_plan(pace=pace)
-        self.plan = msgspec.structs.replace(plan, recipe=own.recipe, input_noise=own.input_noise)
+        recipe = msgspec.structs.replace(own.recipe, dead_zone=plan.recipe.dead_zone)
+        self.plan = msgspec.structs.replace(plan, recipe=recipe, input_noise=own.input_noise)
 
     def run_rounds(self, count: int, cohort_size: int, period: int | None) -> None:
         """A device has a turn every `period` rounds. None: only one, with an empty residual."""
@@ -98,10 +99,9 @@ def compare_settled_paces(arguments: argparse.Namespace):
     fleet.run_rounds(240, COHORT_SIZE // 2, RELEASED_CONTACT_SLOTS // 2)
     yield {"pace": "before", "gains": [fleet.measure_gain()]}
     start = copy.deepcopy((fleet.state, fleet.version, fleet.lattices, fleet.residuals))
-    budget.pace._MINIMUM_SETTLED_DAILY_BYTES = 0
-    for share in (None, *arguments.settled_shares):
-        name, pace = (f"slow {share}", Pace.SLOW) if share else ("released", Pace.NORMAL)
-        budget.pace._SETTLED_DOWNLINK_SHARE = share or 1
+    for factor in (None, *arguments.dead_zone_factors):
+        name, pace = (f"slow {factor}", Pace.SLOW) if factor else ("released", Pace.NORMAL)
+        budget.pace._SETTLED_DEAD_ZONE_FACTOR = factor or 1
         fleet.state, fleet.version, fleet.lattices, fleet.residuals = copy.deepcopy(start)
         fleet.measure_gain()
         fleet.set_pace(pace)
@@ -152,7 +152,7 @@ def main() -> None:
     parser.add_argument("cache", type=Path)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--device-count", type=int, default=4_000, help="for expiry")
-    parser.add_argument("--settled-shares", type=float, nargs="+", default=[0.4, 0.2, 0.12])
+    parser.add_argument("--dead-zone-factors", type=float, nargs="+", default=[1, 1.25])
     arguments = parser.parse_args()
     candidates.BATCH_SIZE = 256  # Only evaluation uses it.
     for result in comparisons[arguments.comparison](arguments):

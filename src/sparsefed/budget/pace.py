@@ -24,6 +24,7 @@ _MINIMUM_SLOW_DAILY_CONTACTS = 4
 # At the slow pace, a fleet that is larger than training needs gets this share of the deltas' bytes.
 _SETTLED_DOWNLINK_SHARE = 0.4
 _MINIMUM_SETTLED_DAILY_BYTES = 200_000
+_SETTLED_DEAD_ZONE_FACTOR = 1.25
 
 
 class Pace(StrEnum):
@@ -90,6 +91,12 @@ def choose_settled_share(daily_downlink_bytes: float) -> float:
     """Return the share of the slow pace's downloads that a large fleet keeps, to save egress."""
     share = _MINIMUM_SETTLED_DAILY_BYTES / max(daily_downlink_bytes, 1)
     return min(max(share, _SETTLED_DOWNLINK_SHARE), 1)
+
+
+def widen_dead_zone(dead_zone: float, settled_share: float) -> float:
+    """A settled model seldom reaches its limit on the moves, so only this reduces their bytes."""
+    progress = (1 - settled_share) / (1 - _SETTLED_DOWNLINK_SHARE)
+    return dead_zone * (1 + progress * (_SETTLED_DEAD_ZONE_FACTOR - 1))
 
 
 def compute_downlink_factor(pace: Pace, fast_seconds: float, daily_bytes: int) -> float:

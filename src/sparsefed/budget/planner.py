@@ -27,6 +27,7 @@ from sparsefed.budget.pace import (
     compute_downlink_factor,
     is_pace_automatic,
     limit_daily_contacts,
+    widen_dead_zone,
 )
 from sparsefed.budget.plan import Plan, ShellPlan, TierPlan
 from sparsefed.budget.privacy import (
@@ -149,9 +150,12 @@ def _plan_fleet(
     contacts_per_turn = _count_contacts_per_turn(factor * longest_period * round_seconds, factor)
     contact_periods = {tier: period / contacts_per_turn for tier, period in periods.items()}
     downlink_factor = compute_downlink_factor(pace, planner.fast_seconds, planner.daily_bytes)
+    recipe = planner.complete_recipe()
     if pace == Pace.SLOW and contacts_per_turn > 1:
         downlink_bytes = sum(map(planner.get_downlink_bytes, range(manifest.shell_count)))
         downlink_factor = choose_settled_share(downlink_bytes / slow_factor)
+        if settings.recipe is None:
+            recipe = replace(recipe, dead_zone=widen_dead_zone(recipe.dead_zone, downlink_factor))
     reduced_limits = planner.limit_contacts(Pace.REDUCED)
     return Plan(
         daily_bytes=planner.daily_bytes,
@@ -173,7 +177,7 @@ def _plan_fleet(
             planner.plan_shell(shell, downlink_factor / round_count, contact_periods)
             for shell in range(manifest.shell_count)
         ],
-        recipe=planner.complete_recipe(),
+        recipe=recipe,
         pace=pace,
         contacts_per_turn=contacts_per_turn,
         fast_seconds=planner.fast_seconds,
