@@ -100,6 +100,10 @@ def test_large_fleet_has_a_capped_cohort_and_downloads_every_five_hours(device_c
     manifest, settings = get_manifest(1_625_000), Settings(daily_bytes=10_000_000)
     plan = create_plan(manifest, settings, split_fleet(device_count), pace=pace)
     assert plan.cohort_size == pytest.approx(2_000)
+    dead_zone_factor = 1.25 if pace == Pace.SLOW else 1
+    assert plan.recipe.dead_zone == pytest.approx(
+        dead_zone_factor * settings.get_recipe().dead_zone
+    )
     for tier in TIERS:
         breakdown = compute_breakdown(manifest, plan, tier)
         assert 4 <= 24 / breakdown.daily_contacts <= 5.001
