@@ -91,6 +91,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A gateway's growth with the number of versions](gateway-memory.md)
 - [Batch pacing and the gateways' CPU](batch-pacing.md)
 - [A gateway that handles requests in batches](batch-gateway.md)
+- [What remains in the cost of a contact](contact-cost.md)
 - [Differences in a burst of check-ins](check-in-burst.md)
 - [The merge kernel](merge-kernel.md)
 - [Partial sums](partial-sums.md)

@@ -40,3 +40,17 @@ loop ran into the timeouts. Of the remaining retries, 16,231 were 503s after a h
 handshakes ran ahead of their requests. Handshakes younger than a second therefore count as load too.
 A count of open connections would not do, because slow devices keep theirs for minutes.
 [Performance](../docs/performance.md) has the result.
+
+## Priorities before the handshake
+
+In a storm, the connections of devices that had a turn waited, and timed out, in one queue with the returning ones. The gateway learns who is calling only after the
+handshake, which is the cost that it must shed. So the device says it in the ClientHello.
+
+| Signal | Result |
+|---|---|
+| A second port | Not built. Every load balancer and firewall would need it |
+| The segment size, the source port or the IP header | Not built. They cost no byte, but routers rewrite them |
+| A mark on the urgent connections | Not built. Agents of 0.3.1 would lose their turns to new ones, and any client could claim it |
+| **An ALPN name on the connections that can wait** | 8 bytes, only in large fleets with large budgets. The gateway already peeked at each socket |
+
+Deferrable connections get 640 of the 960 requests that a gateway lets wait, so the others find room at once.
