@@ -101,6 +101,18 @@ far smaller, with either plan. One day of each, after 240 versions, with 16 upda
 
 The generated model was still improving, and ended 0.28 points behind. Real differences shrink by only 37%, because moves over a longer time cancel. Drift was not tested.
 
+**Wrong guess:** that a lower share would save more. With 20% instead of 40%, `wifi` and the generator sent 32.3 and 28.7 kB instead of 32.0 and 28.8: a settled
+model seldom reaches the limit. Its moves are indices that cross the dead zone and return. On seed 3, a dead zone of 1.3 times the usual one sent 20.9 and 17.8 kB, for
+0.03 points more and 0.23 less gain than 0.3.1's plan. At 1.7 times, `wifi` sent 11.9 kB without a loss. We chose 1.25, and ran other seeds:
+
+| Source | Mean gain, 0.3.1's plan | Slow pace | kB a day, 0.3.1's plan | Slow pace |
+|---|---|---|---|---|
+| `wifi`, seeds 1 and 2 | 8.52, 8.13 | 8.63, 8.34 | 50, 50 | 22, 22 |
+| `cesnet` | 0.86 | 0.86 | 48 | 21 |
+| Generated, seeds 1 and 2 | 13.17, 12.29 | 13.02, 12.20 | 46, 45 | 20, 19 |
+
+That is 56 to 58% fewer bytes in the differences of shell 0. The wider shells were not measured.
+
 ## The decision's cost
 
 `decide_check_in` for a download took 153 µs of CPU, and takes 72: the schedule and the slack are computed once per batch, and the reply is built once.
