@@ -108,6 +108,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Operation
 
+- [Privacy that holds against the coordinator](privacy.md)
 - [The operator interface](operator-interface.md)
 - [One scan, and one table of states and advice](health-table.md)
 - [Dashboard: health first, and a path to each device](dashboard-navigation.md)

@@ -1,0 +1,53 @@
+# Privacy that holds against the coordinator
+
+## Problem
+
+One noiseless change predicts the logarithm of a device's mean client count with an R² of 0.8 (`tools.privacy.inference`).
+Noise at the merge leaves that untouched, and secure aggregation needs a second operator. So the device must decide what leaves it.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Where to withhold reports | One allow-list, applied where the runner encodes a message | A list of reports. Three features added reports on the same day. The gateway's own list of stored reports needed two fixes in ten minutes, and now follows the field names |
+| Where an enrollment's setting is | In `credential.json`, only if it is not the default | A file of its own, which an agent of 0.3.1 would ignore, and share |
+| What counts as produced | The signs of the sample's largest half | The whole sample. Its low bits have no proof, and its rest would stay in the residual. Now a refused update is sent again byte for byte, and gateways can check an exact count and magnitude |
+| When a sample counts | Before training | After it, which wastes fewer samples, but lets chosen weights test repeatedly whether training crashes |
+| A lost count | A count of 0 is a file that only enrollment writes. The meter's anchors reveal a copy | A marker for "spent", whose loss would renew the allowance |
+| A year | 365 days of saved uptime | The coordinator's day, which the adversary names |
+| `can_train` | True from the first time that the device has rows | The present value, which reveals each fault. Always True would spend the sample of a new device on noise |
+| Too few updates in a version | The shell publishes no moves | Hiding the version from every download, route, pin and undo. That also missed outer shells, which one wide device can move in a version of many updates |
+| An erased ID | A hash that embeds the index's hash, so a restore finds the record without decoding all | A random name. The revocation would no longer match an old inventory or backup |
+
+Found by reading the first version: a restore or a rename of the site ended a site's `none`, and so did the reply to an erased unit, which has no site.
+An erased ID also stayed in earlier revocation pages, which nodes copy back from their directories, and in the table's journal and overflow file.
+
+## Tuning
+
+Gain in percent at epsilon 8 on the generator's data seed 101, rows before the test period, seed 1. An agent without a version has 4.57.
+
+| Versions | Local steps | Server rate | It halves at version | 40,000 devices | 4,000 |
+|---|---|---|---|---|---|
+| 64 | 24 | 0.35; 0.61; 1.0; 1.6 | 65 | 9.39; 10.52; 10.57; 10.38 | 7.20; 8.08; 8.51; - |
+| 64 | 24 | 1.0, with 100 kB a day | 65 | 10.74 | |
+| 64 | 24 | 1.3 | 65; 20 | 10.42; 10.65 | |
+| 64 | 24; 64 | 1.0 | 65 | 10.61; 10.40 | |
+| 32 | 24; 64 | 1.0 | 65 | 10.63; 10.81 | |
+| 32 | 48 | 1.2; 1.8 | 12 | 10.78; 10.68 | |
+| **32** | **48** | **1.2**; 1.8 | **30** | **10.98**; 10.71 | |
+
+From the third row on, a Gaussian with the randomizer's mean and variance replaced the samples. Each cell is one run, and seeds differ by up to 0.6, so
+only the low rate is clearly worse. Training 96 instead of 24 devices a version gave 10.88 and 10.50 against 10.65 and 10.57.
+
+The first recipe (64 versions, 24 steps, rate 1.0) gained only **9.44** on the test period of data seed 51, where an agent without a version has 4.08.
+That prompted the later rows. [Performance](../docs/performance.md#privacy) has the final figures.
+
+What limits the gain: the mean of the devices' unit directions has a squared norm of only 0.15 at version 5, and 0.08 at version 40. The rest of each
+sample's signal is that device's own variation. A server step that shrinks each tensor by its signal-to-noise ratio is untried.
+
+## Checks
+
+- Two `sparsefed device` processes with sharing none, one on the example file and one busy with 199 rows that end in zeros, sent 9 check-ins each. All fields and
+  sizes were equal but for the random digest of the renewal key.
+- 160 simulated devices with 740 reboots, 76 wipes, 30% lost responses and a restore drew 93 samples, none twice.
+- The sampler's test detects a probability p that is 0.04 too high, a tail that is 1.2 times too small, and noise that is 3% too weak, at epsilon 3.
