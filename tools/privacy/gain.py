@@ -29,6 +29,7 @@ DEFAULTS = prequential.DEFAULTS | {
     "epsilon": 8.0,  # 0: no privacy.
     "device_count": 40_000,
     "change_count": 48,
+    "first_series": 0,  # With `TEST_DEVICE_COUNT`, no scored device trains, as with sharing none.
     "days": (0.5,),
 }
 
@@ -85,6 +86,9 @@ _datasets: dict[tuple, prequential.PrequentialDataset] = {}  # Forked processes 
 
 def run_trial(trial: dict) -> dict:
     dataset, curve = _datasets[prequential.get_data_key(trial)], []
+    if "first_series" in trial:  # The same number of series trains for any value.
+        count = len(dataset.training_sets) - len(dataset.test_sets)
+        dataset.training_sets = dataset.training_sets[trial["first_series"] :][:count]
     federation = create_federation(trial, dataset)
     for day in np.atleast_1d((DEFAULTS | trial)["days"]).tolist():
         federation.run_until(day)
