@@ -21,7 +21,7 @@ from unittest import mock
 from sparsefed.access_point.forecast_stream import ForecastStream
 from sparsefed.budget.settings import Settings
 from sparsefed.cli.main import main
-from sparsefed.device import meter, service
+from sparsefed.device import meter, schedule, service
 from sparsefed.device.host import Host
 from sparsefed.device.transport import Transport
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
@@ -92,8 +92,9 @@ def read_loopback_bytes():
 class SimulatedMachine:
     """The clocks of the agent. Time passes only while it sleeps."""
 
-    def __init__(self, client, path, row_count, generator):
-        self.client, self.path, self.row_count, self.generator = client, path, row_count, generator
+    def __init__(self, client, path, row_count, arguments):
+        self.client, self.path, self.row_count = client, path, row_count
+        self.generator, self.response_loss = random.Random(arguments.seed), arguments.response_loss
         self.window = self.wait_for_window(-1)
         self.time = self.start_time = self.window.start
         self.daily_bytes, self.boot_count = collections.Counter(), 0
@@ -135,7 +136,16 @@ class SimulatedMachine:
         def get_header():
             return f"{SIMULATED_TIME_HEADER}:{self.time - self.window.start:.1f}\r\n".encode()
 
-        return Transport(*arguments, **options, get_header=get_header)
+        def post_request(*request):
+            response = post(*request)
+            if self.generator.random() < self.response_loss:
+                response.read(response.remaining_bytes)
+                raise ConnectionResetError("the response is lost after its last byte")
+            return response
+
+        transport = Transport(*arguments, **options, get_header=get_header)
+        post, transport.post = transport.post, post_request
+        return transport
 
 
 def measure_counters(directory, arguments):
@@ -147,7 +157,7 @@ def measure_counters(directory, arguments):
     append_rows(path, row_count - 600, row_count)
     settings = Settings(daily_bytes=arguments.daily_bytes, quorum=1)
     with open_cluster(directory, arguments, settings, float(start_time)) as client:
-        machine = SimulatedMachine(client, path, row_count, random.Random(arguments.seed))
+        machine = SimulatedMachine(client, path, row_count, arguments)
         with (
             mock.patch.object(Host, "get_uptime", machine.get_uptime),
             mock.patch.object(Host, "get_wall_time", machine.get_wall_time),
@@ -156,6 +166,7 @@ def measure_counters(directory, arguments):
             mock.patch.object(service, "_POLL_SECONDS", 600.0),
             mock.patch.object(service, "Transport", machine.create_transport),
             mock.patch.object(os, "setpriority"),
+            mock.patch.object(schedule, "_MAXIMUM_BACKOFF_SECONDS", arguments.backoff_seconds),
             mock.patch.object(ForecastStream, "update_calibration", return_value=False),
             Path(os.devnull).open("w") as output,
             contextlib.redirect_stdout(output),
@@ -176,6 +187,8 @@ if __name__ == "__main__":
     parser.add_argument("--tier", type=int, default=128)
     parser.add_argument("--round-seconds", type=float, default=8)
     parser.add_argument("--daily-bytes", type=int, default=200_000)
+    parser.add_argument("--response-loss", type=float, default=0.0)
+    parser.add_argument("--backoff-seconds", type=float, default=14_400, help="its maximum")
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
     measure = measure_memory if arguments.measurement == "memory" else measure_counters

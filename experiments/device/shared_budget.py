@@ -1,4 +1,4 @@
-"""Days until a model has 80% of its possible gain: alone on its share, and beside a second model.
+"""Hours until a model has 80% of the gain of three days alone on its share, beside a second one.
 
 Real agents and a real cluster on the simulated clock. The task is a noisy quadratic, not a
 forecast. Run `python -m experiments.device.shared_budget SEED...`. See journal/several-models.md.
@@ -18,10 +18,10 @@ from sparsefed.budget.settings import Settings
 from tests.support.devices import model_fleet
 
 DAILY_BYTES, SHARE, SIDE, DEVICE_COUNT = 120_000, 0.5, 200, 2
-MAXIMUM_HOUR_COUNT = 96
+HOUR_COUNT = 72
 
 
-def measure_days(case, seed):
+def measure_gains(case, seed):
     generator = np.random.default_rng(seed)
     offset = np.zeros(SIDE * SIDE, np.float32)
     offset[generator.choice(len(offset), 100, replace=False)] = generator.normal(0, 0.03, 100)
@@ -33,7 +33,8 @@ def measure_days(case, seed):
             return True
 
     daily_bytes = int(SHARE * DAILY_BYTES) if case == "alone" else DAILY_BYTES
-    settings = Settings(daily_bytes=daily_bytes, quorum=1, recipe=Recipe(server_rate=4.0))
+    recipe = Recipe(server_rate=4.0, weight_decay=0.0)
+    settings = Settings(daily_bytes=daily_bytes, quorum=1, recipe=recipe)
     second_type = model_fleet.DriftTrainer
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
@@ -44,21 +45,25 @@ def measure_days(case, seed):
         target = head.get_weights() + offset
         if case != "alone":
             fleet.add_model("second", 1 - SHARE, side=1500 if case == "large" else SIDE)
-        for hour in range(1, MAXIMUM_HOUR_COUNT):
+        gains = []
+        for hour in range(HOUR_COUNT):
             fleet.run_hours(1)
-            if case == "failing" and hour == 2:
+            if case == "failing" and hour == 1:
                 for device in devices:
                     device.failing_model_ids.add(1)
             weights = head.get_weights()
-            if len(weights) == len(target):
-                share = np.sum((weights - target) ** 2) / np.sum(offset**2)
-                if share <= 0.2:
-                    return hour / 24, dict(devices[0].daily_bytes[0])
-    return None, share
+            error = np.sum((weights - target[: len(weights)]) ** 2)
+            gains.append(1 - (error + np.sum(offset[len(weights) :] ** 2)) / np.sum(offset**2))
+    return np.array(gains), dict(devices[0].daily_bytes[1])
 
 
 if __name__ == "__main__":
     logging.disable(logging.WARNING)
     for seed in map(int, sys.argv[1:]):
-        for case in "alone", "large", "failing":
-            print(seed, case, *measure_days(case, seed), flush=True)
+        results = {case: measure_gains(case, seed) for case in ("alone", "large", "failing")}
+        target_gain = 0.8 * results["alone"][0][-1]
+        for case, (gains, daily_bytes) in results.items():
+            hours = np.flatnonzero(gains >= target_gain)[:1] + 1
+            print(
+                f"seed {seed}, {case}: {hours} h, gain {gains[-1]:.3f}, {daily_bytes}", flush=True
+            )

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import subprocess
 
 import pytest
 from msgspec.structs import replace
@@ -48,3 +49,17 @@ def test_agent_trains_both_models_and_forecasts_with_both_after_an_offline_resta
         wait_until(lambda: len(forecast_path.read_text().splitlines()) == 2)
     names = [json.loads(line)["model"] for line in forecast_path.read_text().splitlines()]
     assert names == ["default", "clients"]
+
+    # Standard input has one reader, and a read option may name only the other model's column.
+    command = *SPARSEFED, "device", directory, "--samples", "-", "--all-models"
+    command += "--counter-columns", "downlink_mbps"
+    with start_process(*command, stdin=subprocess.PIPE) as process:
+        for index in range(8):
+            values = {"downlink_mbps": 5.0 * index, "client_count": 7}
+            times = {"uptime_seconds": 300 * index, "timestamp": 1_768_200_000 + 300 * index}
+            print(json.dumps({"boot_id": "b", **times, "values": values}), file=process.stdin)
+        process.stdin.flush()
+        names = set()
+        while len(names) < 2:
+            line = read_line_until(process, lambda line: line["origin_timestamp"] > "2026-01-12")
+            names.add(line["model"])

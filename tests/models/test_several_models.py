@@ -1,5 +1,6 @@
 """Several models on a real cluster, with real agents on its simulated clock."""
 
+import shutil
 import threading
 from contextlib import ExitStack
 from functools import partial
@@ -223,3 +224,27 @@ def test_trainer_that_hangs_stops_neither_the_polls_nor_the_default_model(create
     wait_until(lambda: device.trainers["second"].call_count)
     fleet.run_hours(4)
     assert_has_cluster_weights(fleet, device, "second")
+
+
+def test_pretrained_model_needs_its_files_and_a_move_deletes_its_rows(create_fleet):
+    fleet = create_fleet()
+    device = fleet.add_device(second=DriftTrainer)
+    np.save(path := fleet.directory / "initial_weights.npy", np.full(48 * 48, 0.5, np.float32))
+    fleet.add_model("second", 0.5, "--initial-weights", path)
+    fleet.run_hours(2)
+    assert fleet.get_versions() == {"default": 2, "second": 0}
+
+    (directory := device.directory / "models" / "second").mkdir(parents=True)
+    shutil.copy(path, directory)
+    shutil.copy(fleet.directory / "second.json", directory / "manifest.json")
+    device.reboot()
+    fleet.run_hours(5)
+    assert_has_cluster_weights(fleet, device, "second")
+
+    (rows_path := device.directory / "state" / "models" / "1" / "history").touch()
+    options = "--device", "ap-0", "--site", "elsewhere", "--tier", 512
+    device.shut_down()
+    fleet.read_output("enroll", *options, "--output-directory", device.directory)
+    device.reboot()
+    assert not rows_path.exists()
+    assert device.get_version("second") > 0

@@ -82,14 +82,16 @@ class SampleStream(_JsonLinesSource):
         super().__init__(name)
         self._descriptor, self._remainder, self._line_count = descriptor, b"", 0
         self._copies: WeakSet[StreamCopy] = WeakSet()
+        self._last_samples: list[Sample] = []
 
     def create_copy(self) -> SampleSource:
-        """Return a source of the samples that this one reads from now on."""
+        """Return a source of the samples that this one has last read, and of all later ones."""
         self._copies.add(copy := StreamCopy(self.name))
+        copy.samples += self._last_samples
         return copy
 
     def read_samples(self) -> list[Sample]:
-        samples = super().read_samples()
+        samples = self._last_samples = super().read_samples()
         for copy in self._copies:
             copy.samples += samples
         return samples

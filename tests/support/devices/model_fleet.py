@@ -55,8 +55,11 @@ class Device(sparsefed.Host):
         self._stack = fleet.stack.enter_context(contextlib.ExitStack())
         self.reboot()
 
-    def reboot(self):
+    def shut_down(self):
         self._stack.close()
+
+    def reboot(self):
+        self.shut_down()
         agent = self._stack.enter_context(sparsefed.open_agent(self.directory))
         self.trainers, self.runner = {"default": DriftTrainer(agent)}, None
         context = create_ssl_context(agent.credential.authority_certificate)
