@@ -254,6 +254,28 @@ def create_model_case(cluster):
     return bind_model(seed + 1), bind_model(seed), lambda client: client.get_manifest().seed == seed
 
 
+def has_second_model(client):
+    return "second" in client.get_status().model_names
+
+
+@register_case("DELETE /v1/models/{name}")
+def create_model_removal_case(cluster):
+    return (
+        lambda client: client.remove_model("second"),
+        lambda client: client.add_model("second", MANIFEST, budget_share=0.1),
+        has_second_model,
+    )
+
+
+@register_case("PUT /v1/models/{name}")
+def create_model_addition_case(cluster):
+    return (
+        lambda client: client.add_model("second", MANIFEST, budget_share=0.1),
+        lambda client: client.remove_model("second"),
+        lambda client: not has_second_model(client),
+    )
+
+
 @register_case("PUT /v1/model/undo")
 def create_undo_case(cluster):
     seed = cluster.client.get_manifest().seed + 1
