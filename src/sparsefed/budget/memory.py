@@ -9,7 +9,7 @@ _TIER_SHARE = 0.5
 # The peak of an agent with one small model, and what each further one keeps in memory.
 _BASE_BYTES, _MODEL_BYTES = 56e6, 2e6
 # An agent holds the lattice of every model, but trains only one at a time.
-_LATTICE_BYTES_PER_PARAMETER, _TRAINING_BYTES_PER_PARAMETER = 1, 6
+_LATTICE_BYTES_PER_PARAMETER, _TRAINING_BYTES_PER_PARAMETER = 2, 6
 
 
 def estimate_agent_bytes(tier: int, manifests: Sequence[Manifest]) -> float:
