@@ -54,6 +54,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Coordinator design](coordinator-design.md)
 - [Owners for the coordinator's state](state-owners.md)
+- [Several models within one budget](several-models.md)
 - [The record log](record-log.md)
 - [A model of the record log](record-log-model.md)
 - [Backups, the migration and recovery on the record log](record-log-operations.md)

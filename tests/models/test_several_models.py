@@ -64,12 +64,23 @@ def test_model_is_added_operated_replaced_and_removed_beside_the_default_one(cre
     assert fleet.client.select_model("second").get_device("ap-2").state == "never_seen"
     assert "25%" in fleet.read_output("status")
 
+    fleet.read_output("tag", "--model", "second", 5, "--name", "stable")
+    fleet.read_output("configure", "--model", "second", "--site", "site", "--pin-version", "stable")
+    fleet.read_output("export", "--model", "second", "--output", fleet.directory / "weights")
+    assert not fleet.client.get_rollouts().tags
+    authorization = f"Bearer {fleet.config.load_operator_token()}"
+    for path in "/?model=second", "/metrics?model=second":
+        status_code, _, body = fleet.send_request("GET", path, authorization)
+        assert (status_code, b"model=second" in body) == (200, path.startswith("/?"))
+
     assert "still train: default" in fleet.read_output("pause", "--model", "second")
     fleet.read_output("configure", "--daily-bytes", 8_000_000)
     fleet.read_output("configure", "--model", "second", "--budget-share", 0.5)
     versions = fleet.get_versions()
     fleet.run_hours(2)
     assert fleet.get_versions() == versions | {"default": 24}
+    assert device.trainers["second"].agent.model.published_version == 5
+    assert device.trainers["default"].agent.model.published_version == 23
     for name in "default", "second":
         assert fleet.client.select_model(name).get_status().plan.share_bytes == 4_000_000
     fleet.read_output("resume", "--model", "second")
