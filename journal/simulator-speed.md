@@ -178,7 +178,8 @@ An own model stays in the shard, because its local state cannot be copied.
 | 0.3.1 | 86, 83, 81 | 800, 779, 756 | 2,574 to 2,587 | 11.1, 10.9, 11.1 |
 | `aea44fdf` | 58, 55, 54 | 826, 793, 785 | 2,427 to 2,446 | 11.1, 10.9, 11.1 |
 
-**That is 1.5 times, so the aim is missed.** The CPU time equals that of 0.3.1, so a machine with few cores gains little.
+**That is 1.5 times, so the aim is missed.** The CPU time equals that of 0.3.1, so a machine with few cores should gain little.
+The day of 4,000 devices (`days = 1`, `fleet.device_count = 4000`) was not timed: no idle machine was free.
 
 **What stands in the way.** The limit for this work is 25 s, its CPU time divided by the cores. The run has 3 s of startup, 40 s of 62 serial rounds, 4.5 s of
 final evaluations, and 7 s for the audit and the report.
