@@ -53,6 +53,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## The coordinator
 
 - [Coordinator design](coordinator-design.md)
+- [Rollouts and the gate](rollouts.md)
 - [Owners for the coordinator's state](state-owners.md)
 - [Several models within one budget](several-models.md)
 - [The record log](record-log.md)

@@ -7,7 +7,7 @@ Run the cases `trained` and `shuffled` first. They save weights that the others 
   harmful  Weights that harm only the widest tier, then ones from shuffled targets. The operator
            starts a rollout of each, and the gate offers each by itself.
   better   The operator rolls out the trained weights over partly trained ones.
-  faulty   70% of the devices send constant updates for half a day, without an operator.
+  faulty   70% of the devices send sign-flipped updates for half a day, without an operator.
 
 `python -m tools.rollout_check.equal` tests equal candidates and holidays on many seeds.
 """
@@ -46,7 +46,7 @@ _FLEET_KEYS = [
 ]
 _FAULT_KEYS = [
     "fleet.faulty_share=0.7",
-    "fleet.faulty_kind=constant",
+    "fleet.faulty_kind=sign_flip",
     "fleet.faulty_start_day=0.12",
 ]
 CASES = {

@@ -2,7 +2,7 @@
 
     python -m tools.rollout_check.live DIRECTORY
 
-It needs the case `trained` in DIRECTORY. Rows are a second apart, so a step takes 20 seconds. The
+It needs the case `trained` in DIRECTORY. Rows are a second apart, so a step takes 7 seconds. The
 leader is killed during the second rollout. Each agent's output is in DIRECTORY/live.
 """
 
@@ -25,7 +25,7 @@ from sparsefed.simulation.scenario.traffic import generate_telemetry
 from tools.rollout_check.__main__ import COMMON_KEYS
 from tools.rollout_check.patches import JUMP_FILE_NAME, install_patches
 
-_DEVICE_COUNT, _HISTORY_ROW_COUNT, _STEP_HOURS = 12, 900, 20 / 3600
+_DEVICE_COUNT, _HISTORY_ROW_COUNT, _STEP_HOURS = 12, 900, 7 / 3600
 _COMMAND = sys.executable, "-m", "sparsefed"
 
 
@@ -106,7 +106,7 @@ def main() -> None:
         fleet.run_command("rollout start good --steps 100")
         fleet.run_command("configure --site site0 --pin-version good")
         fleet.wait_until("all serve it", lambda: fleet.count_users(good) == _DEVICE_COUNT)
-        bad = fleet.publish(np.random.default_rng(0).permutation(trained) * np.int8(3))
+        bad = fleet.publish(np.random.default_rng(0).permutation(trained) * np.int8(10))
         equal = fleet.publish(trained)
         fleet.run_command(f"rollout start {bad} --steps 20,50,100 --step-hours {_STEP_HOURS}")
         fleet.wait_until("decided", lambda: get_rollouts().running is None)

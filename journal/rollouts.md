@@ -1,0 +1,55 @@
+# Rollouts and the gate
+
+Every version went to every device. With 70% faulty devices, the gain fell from 9.2% to 6.4% without an alert, because nothing compared
+a version with an earlier one. [The manual](../docs/rollouts.md) has the rules, and [Performance](../docs/performance.md#rollouts) the results.
+
+## Bytes
+
+A device needs up to three lattices: the head, the serving version and a candidate.
+
+| Option | Cost |
+|---|---|
+| Download the difference from the serving version to each candidate | About half a budget-day each, by the catch-up's curve. Not built |
+| **Offer the head, and route every download through it.** The device copies each shell as it passes | One split download per candidate, and some 30 bytes a contact |
+| A backward difference from the head | Only for pins and an operator's earlier version, and only to devices that score or use it |
+
+All devices therefore hold the gate's candidate, and a sample can score it without using it. The gate needs no canary step, and a promotion no download.
+The assignment has no number on the wire: each reply has the whole desired state, and the device numbers its own changes.
+
+## State
+
+- The record's digest is in the head. Gateways read no additional key, and one comparison orders a decision with publications and rollbacks.
+  A rollback changes the record in its own transaction, so no gateway can combine the new head with the old assignment.
+- A tag writes its blob at once. Extending the retention window instead would have kept every version's moves since the tag.
+- The sample is one device of each block of numbers. A look reads at most 4,096 records, and the summary row did not change.
+- A step's time advances only with looks. Otherwise a restore or an outage would be a timeout, which opens the gate.
+
+## The statistic: a wrong first version
+
+The first version averaged the devices' log ratios, and passed every test on generated reports. With 1,000 agents it **promoted weights from
+shuffled targets**, as 10.5% better (5.3 to 15.6), between 02:40 and 06:40. The same weights on 90 devices, in percent more error than the trained ones:
+
+| From hour | 0 | 2 | 4 | 6 | 8 | 12 | 16 | 20 | 22 | The day |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Share of the day's squared error | 1.4 | 0.7 | 1.4 | 3.6 | 13.6 | 15.1 | 16.1 | 4.1 | 1.5 | 100 |
+| Mean of the log ratios | 1.7 | 12.8 | -3.5 | -5.7 | 1.7 | 7.5 | 4.0 | -1.3 | -2.5 | 8.5 |
+| Pooled | 8.9 | 48.4 | 7.3 | 5.7 | 10.1 | 12.5 | 6.4 | 11.4 | 5.8 | 9.8 |
+
+An idle device's ratio is arbitrary. Reports now have the errors' size as a power of two, relative to the device's usual persistence error. It
+weights the ratio, scales an excess down in quiet hours, and keeps such hours from passing a candidate. The same candidate was then aborted after 2.3 hours.
+
+Other changes after that run:
+
+- A candidate at +4.9% (1.9 to 7.9) was undecided, and would have passed at the timeout. A probable harm now aborts there.
+- Twenty uneven sites amounted to about 8 equal ones. A site now weighs as the root of its size.
+- Spending the error rate on every look wasted power, because cumulative looks are nearly the same test. It is spent on stages of doubling length.
+  That is no longer a proof, so the false aborts are measured.
+
+## What remains
+
+- **A decision covers hours, and a harm can depend on the hour.** After the abort above, the gate promoted a head that had partly recovered: -1.0% from 05:00
+  to 08:20, but +1.8% over a day, and +4.4% in the evening. The candidate after an abort is now observed for 16 hours. Only a deterministic test covers that change.
+  Scoring the previous day's rows would cover the cycle at once, but the candidate has trained on those.
+- With two devices a site, a harm of 8% at a fifth of 300 sites was found in 8 of 10 generated fleets, by the first statistic.
+- With 70% of the devices sending constant updates for half a day, no candidate was over 0.5% worse, and all three were promoted. That fault tests nothing.
+- Six alternating runs of 240 devices, for the gate's cost, all exceeded their time limit. The reported pair is smaller, and has one seed.
