@@ -49,5 +49,7 @@ sample's signal is that device's own variation. A server step that shrinks each 
 
 - Two `sparsefed device` processes with sharing none, one on the example file and one busy with 199 rows that end in zeros, sent 9 check-ins each. All fields and
   sizes were equal but for the random digest of the renewal key.
+- In a simulation of 64 devices, 17 with sharing none gained 9.6, against 11.1 when all trained; the others gained 11.2 against 11.7. Both groups held the same
+  versions, so the likely cause is that a small fleet's model fits its own devices. With 384 training devices in the harness, there was no gap.
 - 160 simulated devices with 740 reboots, 76 wipes, 30% lost responses and a restore drew 93 samples, none twice.
 - The sampler's test detects a probability p that is 0.04 too high, a tail that is 1.2 times too small, and noise that is 3% too weak, at epsilon 3.

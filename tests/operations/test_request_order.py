@@ -169,6 +169,17 @@ def create_enrollment_case(cluster):
     )
 
 
+@register_case("POST /v1/devices/erase")
+def create_erasure_case(cluster):
+    name = enroll_device(cluster.client)
+    cluster.client.revoke_devices([name])
+    return (
+        lambda client: client.request("POST", "/v1/devices/erase", [name], object),
+        lambda client: client.enroll_devices([(name, "Oslo", 128)], replace_revoked=True),
+        lambda client: client.get_device(name).state != "revoked",
+    )
+
+
 @register_case("POST /v1/devices/revoke")
 def create_revocation_case(cluster):
     name = enroll_device(cluster.client)
