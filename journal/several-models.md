@@ -66,4 +66,11 @@ The task is a noisy quadratic on two devices. My first target, 80% of the possib
 | 2 | 52 | 57 | 57 |
 | 3 | 39 | 39 | 39 |
 
+With hourly reboots, the first model published 35 versions in two days both alone on 84,000 bytes and with 70% of 120,000 beside a failing model, and
+spent 65,273 and 65,272 bytes on the second day. After `remove-model` it spent 106,000, against 101,000 alone on the whole budget.
+
+A cluster with one model, before and after the change (`bench fleet`, 3,000 devices, 60 contacts a second, one node, alternating on a busy machine):
+4.92, 4.57 and 4.82 ms of CPU for a contact against 4.94, 4.79 and 4.90, and 1,432 bytes of egress in all runs. The mean is 2% higher, within the
+spread of the earlier runs. A stored record has 2 bytes more.
+
 The campaign's four model steps passed for seeds 5 and 6, alone on three nodes, with 113 and 50 acknowledged updates of the added model.

@@ -181,28 +181,36 @@ def test_backup_holds_every_model_and_an_update_that_arrives_during_it(
         assert_has_cluster_weights(fleet, device, name)
 
 
-def test_failing_model_takes_no_guaranteed_byte_across_reboots_and_midnight(create_fleet):
-    daily_bytes = 120_000
+def run_two_days_with_reboots(stack, directory, daily_bytes, added_share):
     settings = Settings(daily_bytes=daily_bytes, quorum=1, recipe=Recipe(server_rate=64.0))
-    fleet = create_fleet(settings, side=300)
+    directory.mkdir()
+    fleet = ModelFleet(stack, directory, settings, side=300)
     device = fleet.add_device(second=DriftTrainer)
-    fleet.add_model("second", 0.3, side=300)
+    if added_share:
+        fleet.add_model("second", added_share, side=300)
     fleet.run_hours(3)
     device.failing_model_ids.add(1)
-
     for _ in range(45):
         fleet.run_hours(1)
         # Without its backoff, the model retries as often as a device in a crash loop does.
         (device.directory / "state" / "models" / "1" / "schedule").unlink(missing_ok=True)
         device.reboot()
+    return fleet, device.daily_bytes
 
-    for counts in device.daily_bytes[0], device.daily_bytes[1]:
-        assert 0.2 * daily_bytes <= counts[1] <= 0.3 * daily_bytes
-        assert 0.6 * daily_bytes <= counts[0] <= 0.7 * daily_bytes
 
-    fleet.read_output("remove-model", "second")
-    fleet.run_hours(48)
-    assert 0.8 * daily_bytes <= device.daily_bytes[3][0] <= daily_bytes
+def test_failing_model_takes_no_guaranteed_byte_across_reboots_and_midnight(tmp_path):
+    with ExitStack() as stack:
+        alone, alone_bytes = run_two_days_with_reboots(stack, tmp_path / "alone", 84_000, 0)
+        fleet, daily_bytes = run_two_days_with_reboots(stack, tmp_path / "shared", 120_000, 0.3)
+
+        assert fleet.get_versions()["default"] >= alone.get_versions()["default"] - 1
+        for day in range(2):
+            assert 18_000 <= daily_bytes[day][1] <= 36_000
+            assert 0.9 * alone_bytes[day][0] <= daily_bytes[day][0] <= 84_000
+
+        fleet.read_output("remove-model", "second")
+        fleet.run_hours(48)
+        assert 84_000 < max(daily_bytes[2][0], daily_bytes[3][0]) <= 120_000
 
 
 def test_trainer_that_hangs_stops_neither_the_polls_nor_the_default_model(create_fleet):

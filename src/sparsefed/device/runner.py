@@ -93,6 +93,7 @@ class Runner:
     ) -> None:
         """`address_storage` has the announced addresses and budget, which outlast the state."""
         self._renewal = renewal
+        self._seed = seed
         self._agent = agent
         self._transport = transport
         self._trainer = trainer
@@ -130,7 +131,15 @@ class Runner:
 
     def create_peer(self, agent: Agent, trainer: Trainer, host: Host) -> "Runner":
         """Return the runner of an added model, which shares the meter and the connection."""
-        return Runner(agent, self._transport, trainer, host, peers=self._peers, default_runner=self)
+        return Runner(
+            agent,
+            self._transport,
+            trainer,
+            host,
+            self._seed,
+            peers=self._peers,
+            default_runner=self,
+        )
 
     @property
     def next_contact(self) -> float:

@@ -36,12 +36,13 @@ class _RecordingObserver(observer.LoggingObserver):
 
     def record_update(self, header: Any, payload: bytes) -> None:
         (self._directory / f"payload-{header.sequence}").write_bytes(payload)
+        head: Any = getattr(self.agent, "head", self.agent.model)  # One object before 0.4.0.
         bounds = self.agent.manifest.shell_bounds
         self._write_event(
             "update",
             sequence=header.sequence,
             base_version=header.base_version,
-            base_crc=zlib.crc32(self.agent.head.get_lattice()[: bounds[header.shell_count]].data),
+            base_crc=zlib.crc32(head.get_lattice()[: bounds[header.shell_count]].data),
             shell_count=header.shell_count,
             shell_bounds=bounds,
         )
