@@ -124,3 +124,19 @@ def test_error_during_training_ends_the_simulation_with_one_line(tmp_path):
     [line] = errors.splitlines()
     assert "model.factory: train raised ZeroDivisionError" in line
     assert not (tmp_path / "report.json").exists()
+
+
+def test_gate_aborts_what_the_optional_method_finds_worse(tmp_path):
+    source = SOURCE.replace("return True", "weights[:200] += 0.01; return True") + (
+        "    def measure_squared_errors(self, weights, shell_count, start_time):\n"
+        "        row_count = (self.get_telemetry().timestamps > start_time).sum()\n"
+        "        return [1 + float(abs(weights).sum())] * row_count\n"
+    )
+    settings = "fleet.device_count=16", "rollouts.gate=on", "training.daily_bytes=1000000"
+    settings += "rounds.round_seconds=1800", "telemetry.history_days=2", "days=0.4"
+    options = [f"--set={setting}" for setting in settings]
+    run_sparsefed(
+        "simulate", write_model(tmp_path, source), "--output-directory", tmp_path, *options
+    )
+    rollouts = json.loads((tmp_path / "report.json").read_text())["rollouts"]
+    assert (rollouts["promoted"], rollouts["aborted"] > 0) == (0, True)
