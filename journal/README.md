@@ -41,6 +41,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## The device and its budget
 
+- [A second set of weights on the device](serving-weights.md)
 - [The wire meter](wire-meter.md)
 - [No contact without its worst case](worst-case-contacts.md)
 - [Restored meters, clones and second agents](restored-meters.md)
@@ -111,6 +112,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Operation
 
 - [Privacy that holds against the coordinator](privacy.md)
+- [Control groups and their intervals](impact.md)
 - [The operator interface](operator-interface.md)
 - [One scan, and one table of states and advice](health-table.md)
 - [Dashboard: health first, and a path to each device](dashboard-navigation.md)
