@@ -52,4 +52,6 @@ counts, and a shadow that is scored at each contact. It also runs about four tim
 
 The wrong guess was that scoring is the peak. Sampling the stack showed 61 to 62 MB there. The peak is training, and it was 1.5 MB higher in those contacts
 that began while a calibration was suspended with its inputs. The second to last row did not show a gain by itself: runs differ by more than 1 MB.
-The margin is under 1 MB. The larger tiers, and rows a minute apart, were not measured again.
+The margin is under 1 MB, and rows a minute apart were not measured again.
+
+The 512 MB tier holds two slices while it trains. It peaked at 252 MB with 2 columns, and at 217 MB with 10 once the heap was trimmed before each slice (one run each).

@@ -23,9 +23,10 @@ def trim_heap_before_allocations() -> None:
 def allocate_weights(size: int) -> NDArray[np.float32]:
     """Return `size` zeros."""
     byte_count = size * np.dtype(np.float32).itemsize
+    if byte_count >= _MAPPED_BYTES.start:
+        trim_agent_heap()
     if byte_count not in _MAPPED_BYTES:
         return np.zeros(size, np.float32)
-    trim_agent_heap()
     flags = mmap.MAP_PRIVATE | mmap.MAP_POPULATE
     return np.frombuffer(mmap.mmap(-1, byte_count, flags), np.float32)
 
