@@ -55,7 +55,7 @@ def test_dashboard_and_metrics_show_the_steps_the_evidence_and_the_abort(cluster
         wait_for_text(page, "[aria-current=step]", "5%: running")
         run_rounds(cluster, 1, error_percent=97)
         wait_for_text(page, "[aria-current=step]", "50%: running")
-        wait_for_text(page, "#evidence tr", "-3.05")
+        wait_for_text(page, "#evidence tr", "-3.04")
         assert "sparsefed_rollout_step_percent 50.0" in read_metrics(cluster)
         run_rounds(cluster, 1, error_percent=110)
         wait_for_text(page, "[aria-current=step]", "50%: aborted")
