@@ -15,4 +15,5 @@ if "NO_MARKS" in os.environ:  # The load processes import this module too.
 
 if __name__ == "__main__":
     storm._BOOT_SECONDS, paced_fleet._MAXIMUM_ROUND_SECONDS = 10, 5
+    storm.compute_boot_spread = lambda *_: 0  # Otherwise the nodes would keep up.
     sys.exit(main(["bench", "fleet", *sys.argv[1:]]))
