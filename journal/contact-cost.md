@@ -30,6 +30,13 @@ A slower rate of probes would delay the detection of a slow node, and fewer batc
 
 Not built: deciding on the cached view, and reading only in the commit. It would save two of a batch's four calls, but a reply without a write would then rest on an old head.
 
+At `e51f715`, alternating with 0.3.1 on 6 cores each, **both aims are still missed:**
+
+| ms a contact | Now | 0.3.1 | Ratio of medians | Aim |
+|---|---|---|---|---|
+| With training | 2.83, 3.07, 2.55 | 4.62, 4.48, 4.44 | 0.63 | 0.4 |
+| Without | 2.54, 2.83, 2.54 | 2.84, 2.78, 2.86 | 0.89 | 0.25 |
+
 ## The version of the main job
 
 Its 0.70 s are the server step, not the merge: with 300 updates of the inner shell, `apply_version` alone took 0.55 s on 3 busy cores. The eigendecompositions

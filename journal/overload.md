@@ -54,3 +54,14 @@ handshake, which is the cost that it must shed. So the device says it in the Cli
 | **An ALPN name on the connections that can wait** | 8 bytes, only in large fleets with large budgets. The gateway already peeked at each socket |
 
 Deferrable connections get 640 of the 960 requests that a gateway lets wait, so the others find room at once.
+
+`experiments/cluster/short_storm.py`: one node on one core of a busy machine, 162,500 parameters, 100 contacts/s, and 14,400 devices that boot within 10 s and ignore
+the boot spread. That is about three times what the node serves. The runs alternated, and the load generator was up to 1.7 s late in them.
+
+| Marks | The others' updates, % | Failed attempts of a returning device | 99% are current after, s |
+|---|---|---|---|
+| None | 35, 45, 56 | 2.1, 1.8, 1.9 | Not within the run, 27, 26 |
+| On downloads and returning devices | 86, 82, 91 | 2.2, 1.9, 1.4 | 29, 25, 22 |
+
+The aim is 90%. The rest found their round closed, probably because their requests share batches and the core with the admitted deferrable ones.
+With the boot spread and 9,600 devices, the node kept up, and the others lost nothing with or without marks (one run each).

@@ -59,3 +59,25 @@ contacts hedged, and 19 to 44% were shed. Two causes fit, and no run has separat
 
 With `--gateway-count 4 --process-count 14` on 32 idle cores (`914f5f0d`, alternating), the p99 was 1.00, 1.15 and 1.82 s after a kill, and 1.65, 1.20 and 1.51 s
 after a pause. At most 0.02% were shed, and the version came 0.21 to 0.31 s after its deadline. That changed both suspects at once, so they are still not separated.
+
+## Shorter batches while a voter is silent
+
+A device that meets a paused node loses 0.3 s before its hedge, and then waited up to 0.45 s for a batch. For 15 s after a voter stops answering its probes, batches now wait
+at most 0.15 s. The first trigger was a slow read in the gateway itself. It missed a pause, probably because no read was in progress during the election.
+
+The load generator had two faults of its own. It sent all devices of a dead node to one survivor, and a device that reconnected went to the next node instead of the one
+that had answered. So the p99 before and after are not comparable. At 1,000 contacts/s, with a paused leader:
+
+| Three runs each | p99 of the next 10 s | Median of all requests in them, s |
+|---|---|---|
+| `b3cb077e`, rounds of 9 s | 1.42, 1.52, 1.40 | 0.38, 0.38, 0.34 |
+| The first trigger and longer pauses between polls, with the same faults of the generator | 1.46, 1.43, 1.39 | 0.39, 0.26, 0.27 |
+| `e51f715`, rounds of 13 s | 1.05, 1.08, 1.39 | 0.22, 0.23, 0.24 |
+| The same, killed | 1.10, 1.41, 1.07 | 0.18, 0.23, 0.19 |
+
+The second row shed 2.8% of its contacts, against at most 0.3% in the first. That is not explained. In rounds of 9 s the node resumes at the next peak, which the last rows do not test. They shed none.
+
+**What stands in the way** is etcd's election. Requests that started in the first 0.3 s took 0.6 to 1.2 s (medians), and those after the first second 0.2 s, or 0.5 s with a hedge.
+A lower `election_timeout_seconds` was not tried, because a stall of the disk or the host would then change the leader.
+
+The standby now starts its merge after two thirds of its timeout. By the delays above, that should publish a real-size version about 0.3 s earlier. It was not measured.
