@@ -8,6 +8,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The quantile branch (format 4)](quantile-branch.md)
 - [Pretraining the quantile branch](pretraining.md)
 - [Format 4: the remaining gaps and their limits](remaining-gaps.md)
+- [Calibration, and the agent's own threshold](calibration.md)
 - [Incremental refits: one path for the agent and the simulator](incremental-refits.md)
 - [The agent's CPU time for a row and for a contact](row-cost.md)
 - [The forecaster: a local regression under a shared network](forecaster.md)

@@ -37,10 +37,10 @@ version, and the minutes, on 48 devices of each generator. *Tuned* is 640 furthe
 | First prior, 4,500 steps | 4.38 (18.3) | 0.51 (6.2) | 2.35 (6.4) | 4.09 (8.6) | 1.85 (4.9) |
 | Tuned on the first prior | 4.36 (19.1) | 0.51 (6.2) | 2.30 (6.4) | 4.30 (8.8) | 1.87 (4.8) |
 | Tuned on the wider prior | 4.52 (19.3) | 0.51 (5.7) | 2.36 (6.6) | 3.94 (7.9) | 1.82 (4.8) |
-| **Wider prior, twelve levels, 9,000 steps (shipped)** | 4.72 (17.3) | 0.49 (6.2) | 2.41 (6.6) | 3.83 (8.1) | 1.98 (5.1) |
+| **Wider prior, twelve levels, 9,000 steps** | 4.72 (17.3) | 0.49 (6.2) | 2.41 (6.6) | 3.83 (8.1) | 1.98 (5.1) |
 
 Twice the steps gain little, so the guess that longer pretraining would close the gap on `abilene` was **wrong** at this scale.
-The shipped run took 38 minutes on 4 busy cores. Five requests for a GPU got none, so the tool's GPU path has never run.
+That run took 38 minutes on 4 busy cores. Five requests for a GPU got none, so the tool's GPU path has never run.
 
 ## Inputs that were not added
 
@@ -53,6 +53,30 @@ network could use them better, but each would also cost a pass over the history 
 | Any period up to 192 rows, from the autocorrelation of 1,024 rows | 4.31 | 0.52 | 1.75 | 3.11 | 1.64 |
 | The outcomes of earlier rows with a similar shape | 4.56 | 0.51 | 1.95 | 3.37 | 1.80 |
 | A device's own ridge regression on the network's features | 4.33 | 0.52 | 2.22 | 3.88 | 1.85 |
+
+## An ensemble instead of more training
+
+The weights from the wider prior had bought mean error with congested minutes. The network alone, on the second and third quarters: gain over persistence, and
+the log loss of congestion in percent, for capacities at the quantiles 0.8, 0.9 and 0.95. *Minutes* is their mean on `wifi`, where a point is a few rows.
+
+| | `wifi` | `cesnet` | `abilene` | `builtin` | `sessions2` | Minutes |
+|---|---|---|---|---|---|---|
+| First prior | 9.61, 7.865 | 25.01, 18.040 | 17.87, 15.705 | 21.02, 14.531 | 15.36, 15.711 | 14.5 |
+| Wider prior | 9.68, 7.849 | 24.94, 17.993 | 17.85, 15.717 | 20.47, 14.567 | 15.43, 15.676 | 12.6 |
+| That, with 12 more inputs and 5,000 more steps | 8.83, 7.899 | 24.94, 17.986 | 17.70, 15.736 | 20.68, 14.529 | 15.26, 15.629 | 12.4 |
+| The mean of the last two | 9.55, 7.831 | 25.00, 17.966 | 17.88, 15.699 | 20.72, 14.517 | 15.46, 15.630 | 12.8 |
+| The mean of the first two | 10.02, 7.800 | 25.08, 17.980 | 18.04, 15.653 | 21.01, 14.493 | 15.58, 15.654 | 13.4 |
+| **The same, after tuning the first on the wider prior (shipped)** | 10.04, 7.801 | 25.07, 17.975 | 18.03, 15.654 | 20.88, 14.530 | 15.54, 15.668 | 13.7 |
+| The mean of the first three | 9.95, 7.793 | 25.10, 17.958 | 18.03, 15.652 | 21.05, 14.470 | 15.59, 15.622 | 13.2 |
+
+Two networks from separate runs err differently on real traffic, and their mean beats the wider prior's on every set. The prior of the second hardly matters. It costs
+about 0.5 ms a row, and no memory, because the layers are read one at a time. The correction reads only one member's features, so the manifest is the same.
+
+The shipped members are the last two rows of the second table. `tools.pretraining` trains both from the start on the wider prior, with two seeds, so it
+gives weights of the same kind, and not the same file. That run has not been made.
+
+**Failed:** inputs that say what followed the device's earlier rows of a similar load (`experiments/learning/precedent_inputs.patch`). After 800 steps, they lowered
+the log loss by 0.2 to 0.6% on three sets against a control. After 5,000 steps on 12 million rows, the network had overfitted the prior (Huber loss 0.3701 instead of 0.3671).
 
 ## Does a larger model earn its size?
 

@@ -79,6 +79,6 @@ On 500 devices of `sessions2` with seed 51, against release 0.3.1 with frozen fi
 against 4.0 after 0.04, and 4.5 for both after 0.07. Both have an onset recall of 19.9%. With 20% sign-flipping devices, without
 sockets or quarantine, the inner gain is 4.26 instead of 4.45.
 
-The worst bins are not chance: their intervals exclude 0. The inner split of `wifi` did not show that error, and its cause is open.
+[calibration.md](calibration.md) has the cause of the worst bins, and [pretraining.md](pretraining.md) what restored the minutes.
 `sessions2` is the only generator that ran through `simulate`; the run on `builtin` did not finish. The new shares were not
 measured with older formats.

@@ -22,7 +22,7 @@ Without widening, 51 to 60% were dropped.
 
 **What failed.** A forecast without skill gives the share of congested rows, so a fixed threshold below that share never narrows.
 The calibrated probability then stayed at 0.19 before a burst that the point forecast had learned (5.0 against a capacity of 2). A
-period of 24 rows was not learned within 420 rows. The thresholds are not tuned on real traffic.
+period of 24 rows was not learned within 420 rows. [The threshold was lowered later](calibration.md), on real traffic; the runs here have the factor 2.5.
 
 **Periods of its own.** The regression reads 12 single rows, and otherwise hours, days and weeks, so no amount of rows teaches it a period of 24.
 Autocorrelation inputs gained nothing for the forecasts on five sets. So the decision looks for a chain of equally spaced onsets of overload, and
