@@ -40,7 +40,7 @@ version, and the minutes, on 48 devices of each generator. *Tuned* is 640 furthe
 | **Wider prior, twelve levels, 9,000 steps** | 4.72 (17.3) | 0.49 (6.2) | 2.41 (6.6) | 3.83 (8.1) | 1.98 (5.1) |
 
 Twice the steps gain little, so the guess that longer pretraining would close the gap on `abilene` was **wrong** at this scale.
-That run took 38 minutes on 4 busy cores. Five requests for a GPU got none, so the tool's GPU path has never run.
+That run took 38 minutes on 4 busy cores. Ten requests for a GPU got none, so the tool's GPU path has never run.
 
 ## Inputs that were not added
 
@@ -89,6 +89,6 @@ Not at the effort that was affordable. All three had the same 6 million rows and
 | 192x3, 929,000 | 0.3750, 0.1343 | 3.5 (16.5) | 0.0 (5.7) | 1.3 (5.7) | -1.7 (8.6) | 0.5 (5.1) |
 
 The first step in size pays on every set. The second pays only on the generators, and less than training the shipped size 7.5
-times as long. It would also cost 5 times the CPU of the network, and memory that the smallest tier lacks. The large model is
+times as long. It would also cost 5 times the CPU of the network, and memory that the smallest tier lacks. Two members of the shipped size do earn theirs. The large model is
 undertrained here, and no GPU could be had, so the question stays open for long runs and for millions of weights:
-`python -m tools.pretraining OUT.bin --row-count 60000000 --step-count 9000 --sizes 96x2 256x3`.
+`python -m tools.pretraining OUT.bin --row-count 60000000 --step-count 9000 --member-count 1 --sizes 96x2 256x3`.

@@ -47,6 +47,31 @@ block 5% and reading 5%. The arrays now have about 600 rows, so the time is NumP
 also why a short history gains least. A fifth needs a scale axis through all signals, so that one pass builds three series (at most 23% less), or
 fewer inputs, which is another forecaster.
 
+## One pass for all scales
+
+Both releases ran at the same time on one busy core, because separate runs there differ by 30%. 0.3.1 had 72 rows, and `d0106bf` 256.
+
+| Rows | Parameters | 0.3.1 | `d0106bf` | Ratio of the medians |
+|---|---|---|---|---|
+| 28 generated days, no `target_scale` | 162,500 | 186, 182, 180 | 38, 37, 37 | 0.21 |
+| The same | 16,250,000 | 233, 258, 251 | 37, 41, 39 | 0.16 |
+| With a `target_scale` | 162,500 | 119, 116, 116 | 32, 32, 31 | 0.27 |
+| One access point of `wifi`, 13 days | 162,500 | 96, 88, 95 | 33, 30, 33 | 0.35 |
+
+The first line was 0.27 before, under this method. The profile's shares, which are less noisy than its times:
+
+| Change | Before | After |
+|---|---|---|
+| A scale axis through all signals, a context for only the valid rows, and both ridge penalties in one solve | 33% | 23% of the smaller total |
+| One call of the pretrained network for all scales, with int16 weights. Converting float16 was most of its time | 5% | 2%, for one member |
+| The cleaner skips the search for a unit without a jump | 7% | 5% |
+
+Python's calls fell from 11,200 to 7,900 a row. With the same weights, no forecast of 257 changed in six digits. The rest is again flat: the series 23%, the
+branch's statistics 17%, reading and cleaning 16%, the surge flag 14%. A short history cannot reach a fifth, because the overhead of the calls stays while 0.3.1's
+time shrinks. The error report was left alone: it is one fit of 25 ms and a forward pass.
+
+The change uncovered that the rule for an idle day without a `target_scale` had not run since the blocks: every series had been given a scale.
+
 ## A contact
 
 In a simulation at real size, an update took 102 ms in the trainer, 113 ms around it and 83 ms for the error report.
