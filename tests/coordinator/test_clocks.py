@@ -1,11 +1,12 @@
 import asyncio
 import itertools
+from unittest.mock import Mock
 
 import pytest
 from hypothesis import example, given
 from hypothesis import strategies as st
 
-from sparsefed.coordinator.clock import simulated_clock
+from sparsefed.coordinator.clock import simulated_clock, wall_clock
 from sparsefed.coordinator.clock.simulated_clock import (
     NotLeaderError,
     ShardBarrier,
@@ -418,6 +419,18 @@ async def test_wrong_clock_of_the_initializing_node_does_not_move_the_days(
     clock = await driver._update_record()
     assert (clock.day, get_day_end(clock)) == (FIRST_DAY, (FIRST_DAY + 1) * DAY)
     assert find_node_time(clock, "a", machines.read_clocks("a")) == machines.time
+
+
+@pytest.mark.parametrize("remaining_seconds", [2.0, 4.0, 6.0, 9.0])
+async def test_leader_of_a_large_cohort_wakes_before_the_deadline(monkeypatch, remaining_seconds):
+    view = Mock(head=Head(deadline=remaining_seconds))
+    view.control.plan = Mock(cohort_size=5000, round_seconds=60.0)
+    monkeypatch.setattr(wall_clock, "find_cluster_time", lambda *_: 0.0)
+    monkeypatch.setattr(asyncio, "timeout", timeout := Mock(side_effect=TimeoutError))
+
+    await WallClockDriver(Mock(), Mock()).wait_for_time(view, Mock(), 0.25)
+
+    timeout.assert_called_once_with(remaining_seconds - wall_clock._MERGE_LEAD_SECONDS)
 
 
 @pytest.mark.parametrize("error_days", [-400.3, -0.3, 0.6])

@@ -78,12 +78,12 @@ class WallClockDriver:
         if now is None or view.head.deadline is None:
             await asyncio.sleep(poll_seconds)
             return
+        seconds = view.head.deadline - now
+        seconds -= _MERGE_LEAD_SECONDS if seconds > _MERGE_LEAD_SECONDS + poll_seconds else 0
         cohort_seconds = _ROUND_POLL_SECONDS_PER_DEVICE * plan.cohort_size
         poll_seconds = max(
             poll_seconds, min(cohort_seconds, _ROUND_POLL_SHARE * plan.round_seconds)
         )
-        seconds = view.head.deadline - now
-        seconds -= _MERGE_LEAD_SECONDS if seconds > _MERGE_LEAD_SECONDS + poll_seconds else 0
         timeout_seconds = min(seconds, _REACHED_TIME_INTERVAL_SECONDS + _POLL_SECONDS)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_seconds):
