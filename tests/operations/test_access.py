@@ -5,6 +5,7 @@ import stat
 
 import pytest
 
+from sparsefed import connect_operator
 from sparsefed.device.transport import create_ssl_context
 from sparsefed.errors import InputError
 from sparsefed.operations.access.tokens import derive_metrics_token
@@ -99,6 +100,14 @@ def test_client_reports_a_wrong_token(cluster):
         pytest.raises(InputError, match="operator token"),
     ):
         client.get_status()
+
+
+def test_client_does_not_revoke_the_characters_of_one_id(cluster):
+    with (
+        connect_operator(cluster.config.directory) as client,
+        pytest.raises(InputError, match="list of IDs"),
+    ):
+        client.revoke_devices("12")
 
 
 def test_device_listener_serves_no_operator_route(cluster, device):

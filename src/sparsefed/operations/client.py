@@ -419,6 +419,8 @@ class OperatorClient:
         self, change_path: str, device_ids: Iterable[str], check_path: str = "/v1/devices/status"
     ) -> None:
         """Change all of `device_ids`, or none if one is unknown."""
+        if isinstance(device_ids, str):  # Each character would count as an ID.
+            raise InputError(f"device_ids must be a list of IDs, not the string {device_ids!r}")
         batches = list(_split_batches(list(device_ids)))
         for path in (check_path, change_path):
             for batch in batches:
