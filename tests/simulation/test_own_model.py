@@ -57,6 +57,15 @@ def evaluate_model(scenario_path):
     return trainer.measure_error_ratio(weights, 1), forecasts
 
 
+def test_model_gets_the_manifest_as_from_an_agent(tmp_path):
+    source = f"""{SOURCE}
+    def set_manifest(self, manifest):
+        self.measure_error_ratio = lambda *_: float(manifest.parameter_count)
+"""
+
+    assert evaluate_model(write_model(tmp_path, source))[0] == MANIFEST.parameter_count
+
+
 def test_pytorch_example_learns_in_an_audited_simulation(tmp_path):
     manifest = subprocess.check_output([sys.executable, EXAMPLE_DIRECTORY / "main.py", "manifest"])
     assert manifest == (EXAMPLE_DIRECTORY / "manifest.json").read_bytes()

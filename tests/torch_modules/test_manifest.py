@@ -153,6 +153,12 @@ def test_module_without_hidden_channels_has_one_width():
     assert create_manifest(nn.Linear(4, 2)).widths == (1.0,)
 
 
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_scripted_module_is_refused():
+    with pytest.raises(InputError, match="TorchScript"):
+        create_manifest(torch.jit.script(nn.Linear(4, 2)))
+
+
 def test_module_with_two_arguments_needs_example_inputs():
     module = Network(lambda self, x, y: self.mlp(x + y), mlp=create_mlp())
 

@@ -3,13 +3,14 @@ import sys
 from collections import deque
 from dataclasses import replace
 from functools import partial
+from itertools import cycle
 
 import numpy as np
 import pytest
 import torch
 from torch import nn
 
-from sparsefed import InputError
+from sparsefed import Host, InputError, open_agent, run_agent, unflatten_slice
 from sparsefed.budget.recipe import Recipe
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.torch import ModuleTrainer, create_manifest
@@ -69,6 +70,25 @@ def test_status_shows_the_falling_loss_of_a_real_agent(tmp_path):
         assert json.loads(read_status("--json"))["loss"] < 2
 
 
+@pytest.mark.integration
+def test_first_poll_can_load_the_module(tmp_path):
+    manifest = create_manifest(create_module(), widths=(0.3, 0.6, 1.0))
+    with LocalCluster.create(tmp_path / "cluster", 1, manifest, EVERY_SECOND) as cluster:
+        directory = enroll_device(cluster, tmp_path / "ap", 512)
+    trainer = ModuleTrainer(create_module(), lambda: None)
+    weights = np.arange(manifest.parameter_count, dtype=np.float32)
+
+    class InferenceHost(Host):
+        def poll(self):
+            raise SystemExit(trainer.load_module(weights, 3))
+
+    with open_agent(directory) as agent, pytest.raises(SystemExit) as result:
+        run_agent(agent, trainer, InferenceHost())
+
+    expected = unflatten_slice(manifest, weights, 3)["2.weight"]
+    assert result.value.code[2].weight.tolist() == expected.tolist()
+
+
 def test_default_recipe_trains_an_lstm_to_the_noise_of_its_targets():
     inputs, targets = modules.create_samples("map", 0, 0)
     module = modules.create_module("lstm")
@@ -98,3 +118,56 @@ def test_manifest_of_another_module_is_refused():
 
     with pytest.raises(InputError, match=r"'0.weight' has the shape \(32, 4\) in the module"):
         trainer.set_manifest(create_manifest(create_module(16)))
+
+
+def create_trainer(module, get_batch, *arguments):
+    manifest = create_manifest(module, torch.randn(2, 4), widths=(1.0,))
+    trainer = ModuleTrainer(module, get_batch, *arguments)
+    trainer.set_manifest(manifest)
+    generator = np.random.default_rng(0)
+    return trainer, generator.normal(0, 0.3, manifest.parameter_count).astype(np.float32)
+
+
+def test_missing_input_does_not_reach_the_normalization_statistics():
+    inputs, targets = torch.randn(16, 4), torch.zeros(16, 1)
+    incomplete_inputs = inputs.clone()
+    incomplete_inputs[0, 0] = torch.nan
+    batches = cycle([(inputs, targets), (incomplete_inputs, targets)])
+    module = nn.Sequential(nn.Linear(4, 8), nn.BatchNorm1d(8), nn.Linear(8, 1))
+    trainer, weights = create_trainer(module, partial(next, batches))
+    reference, _ = create_trainer(module, lambda: (inputs, targets))
+
+    expected = reference.load_module(weights, 1)(inputs)
+    torch.testing.assert_close(trainer.load_module(weights, 1)(inputs), expected)
+
+
+def test_finite_loss_with_a_missing_target_keeps_the_other_batches():
+    inputs = torch.randn(2, 4)
+    batches = cycle([(inputs, torch.ones(2, 1)), (inputs, torch.tensor([[1.0], [torch.nan]]))])
+    trainer, weights = create_trainer(
+        create_module(), partial(next, batches), lambda x, y: (x - y).square().nanmean()
+    )
+    earlier_weights = weights.copy()
+
+    assert trainer.train(weights, 1, 4, 0.35, 0, lambda: True)
+    assert 0 < np.linalg.norm(weights - earlier_weights) < 1
+
+
+@pytest.mark.parametrize(
+    "normalize", [nn.utils.spectral_norm, nn.utils.parametrizations.spectral_norm]
+)
+def test_spectral_norm_is_that_of_the_loaded_weights(normalize):
+    module = nn.Sequential(normalize(nn.Linear(4, 32)), nn.Linear(32, 1))
+    trainer, weights = create_trainer(module, lambda: (torch.randn(2, 4), torch.ones(2, 1)))
+
+    (loaded := trainer.load_module(weights, 1))(torch.randn(2, 4))
+
+    assert torch.linalg.matrix_norm(loaded[0].weight, 2).item() == pytest.approx(1, abs=0.1)
+    assert not any(layer.training for layer in loaded.modules())
+
+
+def test_weights_of_other_widths_need_their_manifest():
+    _, weights = create_trainer(create_module(), lambda: None)
+
+    with pytest.raises(InputError, match=r"set_manifest\(agent.manifest\)"):
+        ModuleTrainer(create_module(), lambda: None).load_module(weights, 1)

@@ -35,8 +35,6 @@ class Reporter:
         self._model, self._served_model = agent.head, agent.model
         self._comparison = CandidateComparison(agent.head, self._create_scorer)
         self._trainer = trainer
-        if set_manifest := getattr(trainer, "set_manifest", None):
-            set_manifest(agent.manifest)
         self._host = host
         self._next_error_uptime = -math.inf
         self._held_version: int | None = None

@@ -28,7 +28,7 @@ from sparsefed.device.runner import Runner, generate_steps
 from sparsefed.device.state.epochs import IdentityError
 from sparsefed.device.state.origin import discard_copied_meter
 from sparsefed.device.state.storage import DirectoryStorage
-from sparsefed.device.trainer import Trainer
+from sparsefed.device.trainer import Trainer, pass_manifest
 from sparsefed.device.transport import Transport, create_ssl_context
 from sparsefed.device.weights_file import WeightsFile, open_initial_weights
 from sparsefed.documents import read_text
@@ -106,6 +106,7 @@ def run_agent(
     returns its trainer. Each of those runs on a thread of its own.
     """
     host = host or Host()
+    pass_manifest(trainer, agent.manifest)  # The first `host.poll` may use the trainer.
     context = create_ssl_context(agent.credential.authority_certificate)
     transport = Transport(agent.credential.addresses, context, proxy=proxy, is_hedging=True)
 

@@ -6,6 +6,8 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import NDArray
 
+from sparsefed.model.manifest import Manifest
+
 
 class Trainer(Protocol):
     """Trains one slice of a model on data that stays on the device.
@@ -46,6 +48,11 @@ class Trainer(Protocol):
 def set_input_noise(trainer: Trainer, input_noise: float) -> None:
     if set_noise := getattr(trainer, "set_input_noise", None):
         set_noise(input_noise)
+
+
+def pass_manifest(trainer: Trainer, manifest: Manifest) -> None:
+    if set_manifest := getattr(trainer, "set_manifest", None):
+        set_manifest(manifest)
 
 
 def prepare_train_call(trainer: Trainer, step_count: int, seed: int) -> None:

@@ -36,6 +36,8 @@ def create_manifest(
     """
     if any(map(nn.parameter.is_lazy, module.parameters())):
         raise InputError("module has a lazy layer without a shape; run it once first")
+    if any(isinstance(layer, torch.jit.ScriptModule) for layer in module.modules()):
+        raise InputError("module has TorchScript, whose copies cannot train; pass the original")
     specs = [_describe_tensor(name, tensor) for name, tensor in list_tensors(module).items()]
     if all(spec.local for spec in specs):
         raise InputError("module has no parameter that requires a gradient")

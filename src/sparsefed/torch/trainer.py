@@ -64,15 +64,8 @@ class ModuleTrainer:
     def load_module(self, weights: NDArray[np.float32], shell_count: int) -> nn.Module:
         """Return a module for inference, with normalization statistics of this device's data."""
         module = self._create_module(weights, shell_count).eval()
-        layers = [layer for layer in module.modules() if isinstance(layer, STATISTICS_LAYERS)]
-        momenta = [layer.momentum for layer in layers]
-        for index, (inputs, _) in enumerate(self._list_batches() if layers else ()):
-            for layer in layers:
-                layer.train().momentum = 1 / (index + 1)
-            with torch.no_grad():
-                _call_module(module, inputs)
-        for layer, momentum in zip(layers, momenta, strict=True):
-            layer.eval().momentum = momentum
+        if list(module.buffers()):
+            _update_buffers(module, self._list_batches())
         return module
 
     def train(
@@ -94,8 +87,11 @@ class ModuleTrainer:
                 break
             optimizer.zero_grad()
             loss = self._loss(_call_module(module, batch[0]), batch[1])
-            if loss.isfinite():  # One missing value must not discard the other batches.
-                torch.autograd.backward(loss)
+            if not loss.isfinite():  # One missing value must not discard the other batches.
+                continue
+            torch.autograd.backward(loss)
+            gradients = [value.grad for value in module.parameters() if value.grad is not None]
+            if all(value.sum().isfinite() for value in gradients):  # `nanmean` hides one in `loss`.
                 optimizer.step()
                 has_data = True
         arrays = {name: value.detach().float().numpy() for name, value in module.named_parameters()}
@@ -119,6 +115,11 @@ class ModuleTrainer:
 
     def _create_module(self, weights: NDArray[np.float32], shell_count: int) -> nn.Module:
         manifest = self._get_manifest()
+        if (len(weights),) != tuple(manifest.shell_bounds[shell_count : shell_count + 1]):
+            raise InputError(
+                f"{len(weights)} weights are not the slice with shell_count {shell_count} of the "
+                "trainer's manifest; outside run_agent, call set_manifest(agent.manifest) first"
+            )
         module = create_slice(self._module, manifest.tensors, manifest.widths[shell_count - 1])
         tensors = list_tensors(module)
         for name, values in unflatten_slice(manifest, weights, shell_count).items():
@@ -127,6 +128,34 @@ class ModuleTrainer:
 
     def _list_batches(self) -> list[Batch]:
         return list(filter(None, (self._get_batch() for _ in range(_EVALUATION_BATCH_COUNT))))
+
+
+@torch.no_grad()
+def _update_buffers(module: nn.Module, batches: Iterable[Batch]) -> None:
+    """Run the layers that have buffers as in training, because those depend on the weights."""
+    momenta = {
+        layer: layer.momentum for layer in module.modules() if isinstance(layer, STATISTICS_LAYERS)
+    }
+    for layer in module.modules():
+        layer.training = bool(list(layer.buffers(recurse=False)))
+    batch_count = 0
+    for inputs, _ in batches:
+        earlier_buffers = [buffer.clone() for buffer in module.buffers()]
+        for statistics_layer in momenta:
+            statistics_layer.momentum = 1 / (batch_count + 1)
+        _call_module(module, inputs)
+        if _count_non_finite(module.buffers()) <= _count_non_finite(earlier_buffers):
+            batch_count += 1
+            continue
+        for buffer, earlier in zip(module.buffers(), earlier_buffers, strict=True):
+            buffer.copy_(earlier)  # One missing input would make every forecast NaN.
+    for statistics_layer, momentum in momenta.items():
+        statistics_layer.momentum = momentum
+    module.eval()
+
+
+def _count_non_finite(tensors: Iterable[torch.Tensor]) -> int:
+    return sum(int((~tensor.isfinite()).sum()) for tensor in tensors)
 
 
 def _call_module(module: nn.Module, inputs: torch.Tensor | Inputs) -> Any:

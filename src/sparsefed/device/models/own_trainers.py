@@ -16,7 +16,7 @@ from sparsefed.device.agent import Agent
 from sparsefed.device.host import Host
 from sparsefed.device.models.added_model import IdleProgram, ModelProvider
 from sparsefed.device.models.peers import Peers
-from sparsefed.device.trainer import Trainer
+from sparsefed.device.trainer import Trainer, pass_manifest
 
 TrainerFactory = Callable[[Agent], Trainer]
 
@@ -45,6 +45,7 @@ class OwnTrainers(ModelProvider):
             self._threads[name] = _TrainerThread(name, self._host, peers)
         thread = self._threads[name]
         trainer = _ThreadedTrainer(thread.call(partial(self._factories[name], agent)), thread)
+        pass_manifest(cast(Trainer, trainer), agent.manifest)
         return cast(Trainer, trainer), _TrainerHost(self._host, trainer, thread)
 
 

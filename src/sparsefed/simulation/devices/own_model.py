@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 
 from sparsefed.device.serving.comparison import TrainerScorer
+from sparsefed.device.trainer import pass_manifest
 from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.forecasting.forecaster import ModelSlice
 from sparsefed.model.manifest import Manifest
@@ -47,6 +48,7 @@ class OwnModel:
                     f"model.factory: {scenario.model.factory} returned a "
                     f"{type(self._model).__name__}, which has no method {name!r}"
                 )
+        call_model("set_manifest", pass_manifest, self._model, manifest)
 
     def create_trainer(self, get_row_count: Callable[[], int]) -> "OwnModel":
         """Every boot has the same user's object, as if that kept its local tensors on flash."""
