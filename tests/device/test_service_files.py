@@ -55,7 +55,7 @@ def test_sysupgrade_keeps_every_documented_file_but_the_telemetry(tmp_path):
         for cell in re.findall(r"^\| ([^|]+)", table, re.MULTILINE)
         for name in re.findall(r"`([^`]+)`", cell)
     }
-    private_paths = {"state/history", "state/surges", "state/.history.12345678.tmp"}
+    private_paths = {"state/history", "state/impact", "state/surges", "state/.history.12345678.tmp"}
     for group in paths, private_paths:
         group |= {path.replace("state/", "state/models/1/") for path in group}
     paths.remove("state/models/1/successor")

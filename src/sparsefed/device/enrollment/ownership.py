@@ -35,7 +35,7 @@ from sparsefed.protocol.messages import MOVE_TAG_BYTES, IssuedCredential, Reply,
 _OWNER_FILE_NAME = "owner"
 _KEY_BINDING_FILE_NAME = "unit"
 _SUCCESSOR_FILE_NAME = "successor"
-_TELEMETRY_FILE_NAMES = {"current-row", "history", "surges"}
+_TELEMETRY_FILE_NAMES = {"current-row", "history", "impact", "surges"}
 # Bytes and samples count across enrollments. The last five are here only if the enrollment is
 # read-only.
 _KEPT_FILE_NAMES = {
