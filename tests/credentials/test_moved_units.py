@@ -4,6 +4,7 @@ import contextlib
 
 import pytest
 
+from sparsefed.device.agent import Agent
 from sparsefed.device.enrollment.ownership import EnrollmentChanged
 from tests.support.devices.credential_agents import RenewingAgent
 from tests.support.separate_nodes import create_config, run_separate_nodes
@@ -11,7 +12,7 @@ from tests.support.separate_nodes import create_config, run_separate_nodes
 pytestmark = pytest.mark.integration
 
 FACTORY_KEY = "a" * 32
-ROW_FILE_NAMES = {"history", "surges"}
+ROW_FILE_NAMES = {"history", "impact", "surges"}
 
 
 @pytest.fixture
@@ -66,6 +67,25 @@ def test_moved_unit_deletes_its_rows_once_and_keeps_its_residual(cluster, agent,
     cluster.read_output("enroll", *options, "--output-directory", agent.directory)
     agent.train_once()
     assert list_row_files(agent) == ROW_FILE_NAMES
+
+
+def test_rows_of_a_site_without_sharing_are_not_reported_after_a_move(cluster, agent, monkeypatch):
+    def finish_transfer(self, reply, original=Agent.finish_transfer):
+        if len(agent.check_ins) == 2:
+            provision_at_site(cluster, "Lima")
+        elif len(agent.check_ins) == 3:
+            raise ConnectionResetError("the download of the reply with the move was cut")
+        original(self, reply)
+
+    cluster.read_output("configure", "--site", "Oslo", "--sharing", "none")
+    monkeypatch.setattr(Agent, "finish_transfer", finish_transfer)
+    with pytest.raises(EnrollmentChanged):
+        agent.run_until("saved")
+    assert {check_in.shares_nothing for check_in in agent.check_ins[1:]} == {True}
+
+    monkeypatch.undo()
+    agent.train_once()
+    assert list_row_files(agent) == set()
 
 
 def test_renamed_site_keeps_the_rows_also_after_a_reuse_of_the_unit(cluster, agent):

@@ -130,14 +130,6 @@ def test_site_setting_outlasts_a_reboot_and_can_end(start_fleet, monkeypatch):
     assert count_acknowledgements(device) >= 1
 
 
-def test_refusal_of_a_revoked_unit_does_not_end_the_site_setting(start_fleet, monkeypatch):
-    _, [device] = start_fleet()
-    replace_credential(device, site_sharing="none")
-    force_replies(monkeypatch, reason=Reason.REVOKED)
-    run_hours([device], 2.5)
-    assert [check_in.shares_nothing for check_in in list_messages(device, CheckIn)] == [True] * 3
-
-
 def test_device_sends_one_sample_from_the_operating_system(start_private_fleet):
     coordinator, devices = start_private_fleet(tiers=(128, 512))
     assert devices[0].runner._privacy._random_source is os.urandom

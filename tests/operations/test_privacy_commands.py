@@ -65,6 +65,50 @@ def test_enrollment_keeps_its_sharing_until_it_is_named(cluster, tmp_path):
     assert load_credential(tmp_path / "first").sharing == "none"
 
 
+def test_repeated_commands_keep_the_sharing_of_existing_files(cluster, tmp_path):
+    inventory_path, image = tmp_path / "inventory.csv", tmp_path / "image"
+    inventory_path.write_text("device_id,site,tier\na,Oslo,128\n")
+    commands = [
+        ["enroll", "--inventory", inventory_path, "--output-directory", tmp_path / "units"],
+        ["enroll", "--device=b", "--site=Oslo", "--tier=128", "--output-directory", tmp_path / "b"],
+        ["provision", "--image-directory", image],
+    ]
+
+    def run_commands(*options):
+        for command in commands:
+            cluster.read_output(*command, *options)
+        credentials = map(load_credential, [tmp_path / "units" / "a", tmp_path / "b"])
+        return [item.sharing for item in (*credentials, load_bootstrap(image))]
+
+    run_commands()
+    cluster.read_output("backup", "--output", tmp_path / "file")
+    assert run_commands("--sharing", "none") == ["none"] * 3
+    lose_all_disks(cluster)
+    cluster.read_output("restore", tmp_path / "file")
+    assert run_commands() == ["none"] * 3
+    assert run_commands("--sharing", "updates") == ["updates"] * 3
+
+
+def test_later_sharing_none_reaches_a_unit_without_new_files(cluster, devices, tmp_path):
+    path = tmp_path / "inventory.csv"
+    path.write_text(f"device_id,site,tier,factory_key\na,Oslo,128,{'k' * 16}\n")
+    for sharing in ("none", "updates"):
+        cluster.read_output("provision", "--inventory", path, "--sharing", sharing)
+        assert devices[0].check_in(shares_nothing=True).site_shares_nothing == (sharing == "none")
+
+
+def test_erasure_does_not_end_the_sharing_none_of_a_site(cluster, devices):
+    cluster.read_output("configure", "--site", "Oslo", "--sharing", "none")
+    assert devices[0].check_in().site_shares_nothing
+    cluster.read_output("revoke", "--device", "a", "--erase")
+    # The segment size is that of a site with a low budget, so the first reply has no reason.
+    replies = [devices[0].check_in(segment_bytes=256), devices[0].check_in()]
+    assert [(reply.reason, reply.site_shares_nothing) for reply in replies] == [
+        (Reason.NONE, True),
+        (Reason.REVOKED, True),
+    ]
+
+
 def test_site_without_sharing_stores_no_report_and_refuses_updates(cluster, devices):
     assignment = devices[0].check_in(**REPORTS).assignment
     assert "sharing = none" in cluster.read_output(

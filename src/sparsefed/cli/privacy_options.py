@@ -10,5 +10,5 @@ def add_sharing_argument(parser: argparse.ArgumentParser) -> None:
         "--sharing",
         choices=SHARINGS,
         help="none: the devices get every version, but send no update and no report "
-        "(default: updates; a known device keeps its setting)",
+        "(default: updates; a known device or image keeps its setting)",
     )

@@ -347,12 +347,12 @@ class Runner:
         self._schedule.adopt_regular_contact(reply)
         self.meter.synchronize(reply, self._peers.has_new_state())
         self._host.record_coordinator_time(reply.time)
-        self._privacy.receive_reply(message, reply)
+        if renewal := self._renewal:
+            renewal.receive_reply(reply)
+        self._privacy.receive_reply(message, reply, bool(renewal and renewal.has_foreign_rows))
         agent.receive_verdict(reply)
         self._addresses.receive_reply(reply)
         self._peers.receive_reply(reply)
-        if self._renewal is not None:
-            self._renewal.receive_reply(reply)
         if is_check_in := isinstance(message, CheckIn):
             self._reporter.receive_threshold(reply)
             if reply.reason is Reason.REVOKED and self._renewal is not None:

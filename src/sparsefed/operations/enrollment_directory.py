@@ -3,10 +3,12 @@
 The files are not synced, because enrolling again writes the same ones.
 """
 
+import dataclasses
 import functools
 import os
 import re
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -20,6 +22,7 @@ from sparsefed.device.state.epochs import (
     write_first_epoch,
 )
 from sparsefed.device.state.storage import MemoryStorage
+from sparsefed.errors import InputError
 from sparsefed.model.digest import compute_model_digest
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.credentials import (
@@ -51,10 +54,14 @@ def write_enrollment_directory(
     credential: Credential,
     manifest: Manifest,
     initial_weights: NDArray[np.float32] | None = None,
+    keeps_sharing: bool = False,
 ) -> None:
-    """Write one device's files into `directory`."""
+    """Write one device's files into `directory`.
+
+    With `keeps_sharing`, an existing credential's `none` stays: a restore can lose the record's.
+    """
     model_digest = compute_model_digest(manifest, initial_weights)
-    _write_device_files(directory, credential, manifest.to_json(), model_digest)
+    _write_device_files(directory, credential, manifest.to_json(), model_digest, keeps_sharing)
     if initial_weights is not None:
         np.save(directory / INITIAL_WEIGHTS_FILE_NAME, initial_weights)
 
@@ -65,6 +72,7 @@ def write_enrollment_directories(
     manifest: Manifest,
     initial_weights: NDArray[np.float32] | None = None,
     map_function: Callable[..., Iterable[object]] = map,
+    keeps_sharing: bool = False,
 ) -> None:
     """Write one subdirectory per device. Initial weights are symbolic links to one copy.
 
@@ -77,7 +85,12 @@ def write_enrollment_directories(
         weights_name = _SHARED_WEIGHTS_FILE_NAME.format(digest=model_digest.hex())
         np.save(output_directory / weights_name, initial_weights)
     write_chunk = functools.partial(
-        _write_subdirectories, output_directory, manifest.to_json(), model_digest, weights_name
+        _write_subdirectories,
+        output_directory,
+        manifest.to_json(),
+        model_digest,
+        weights_name,
+        keeps_sharing,
     )
     starts = range(0, len(credentials), CHUNK_SIZE)
     list(map_function(write_chunk, [credentials[start : start + CHUNK_SIZE] for start in starts]))
@@ -88,23 +101,32 @@ def _write_subdirectories(
     manifest_text: str,
     model_digest: bytes,
     weights_name: str | None,
+    keeps_sharing: bool,
     credentials: Sequence[Credential],
 ) -> None:
     for credential in credentials:
         directory = output_directory / get_directory_name(credential.device_id)
-        _write_device_files(directory, credential, manifest_text, model_digest)
+        _write_device_files(directory, credential, manifest_text, model_digest, keeps_sharing)
         if weights_name:
             (directory / INITIAL_WEIGHTS_FILE_NAME).symlink_to(Path("..", weights_name))
 
 
 def _write_device_files(
-    directory: Path, credential: Credential, manifest_text: str, model_digest: bytes
+    directory: Path,
+    credential: Credential,
+    manifest_text: str,
+    model_digest: bytes,
+    keeps_sharing: bool,
 ) -> None:
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     credential_path = directory / CREDENTIAL_FILE_NAME
     state_directory, state = directory / STATE_DIRECTORY_NAME, MemoryStorage()
+    if (is_repeat := credential_path.exists()) and keeps_sharing:
+        with suppress(InputError):
+            if Credential.from_json(credential_path.read_bytes()).sharing == "none":
+                credential = dataclasses.replace(credential, sharing="none")
     # An agent may already have run here, and its meter must not be reset.
-    if not credential_path.exists():
+    if not is_repeat:
         state_directory.mkdir(mode=0o700, exist_ok=True)
         write_first_meter(state, credential)
         write_first_allowance(state, credential)

@@ -306,7 +306,8 @@ class Reply:
     is_next_deferrable: bool = False
     """Whether the next regular contact has the mark of `protocol.priority`."""
     site_shares_nothing: bool = False
-    """In the reply to a check-in: the site's setting. It never loosens the enrollment's."""
+    """In the reply to a check-in: the stricter of the site's and the record's settings. It never
+    loosens the credential's."""
     models: tuple[AnnouncedModel, ...] | None = None
     """The added models for the device's tier, if the check-in had the checksum of others."""
     impact_group: int = 0

@@ -65,16 +65,23 @@ def run_command(arguments: argparse.Namespace) -> int:
             arguments.sharing,
         )
     report_moves(moved_ids)
-    output_directory = arguments.output_directory
+    output_directory, keeps_sharing = arguments.output_directory, arguments.sharing is None
     if arguments.inventory:
         # File creation dominates a large enrollment. Threads were slower than one process.
         process_count = min(len(credentials) // CHUNK_SIZE, _MAXIMUM_PROCESS_COUNT)
         with open_parallel_map(process_count) as parallel_map:
             write_enrollment_directories(
-                output_directory, credentials, manifest, initial_weights, parallel_map
+                output_directory,
+                credentials,
+                manifest,
+                initial_weights,
+                parallel_map,
+                keeps_sharing,
             )
     elif credentials:
-        write_enrollment_directory(output_directory, credentials[0], manifest, initial_weights)
+        write_enrollment_directory(
+            output_directory, credentials[0], manifest, initial_weights, keeps_sharing
+        )
     else:
         raise InputError(f"device {arguments.device!r} is revoked; add --replace-revoked")
     if revoked_count := len(rows) - len(credentials):

@@ -66,7 +66,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             device_count = len(rows) - len(skipped_ids)
             print(f"Devices provisioned: {device_count:,}. Each enrolls at its first boot.")
         if arguments.image_directory:
-            write_image_directory(client, arguments.image_directory, arguments.sharing or "updates")
+            write_image_directory(client, arguments.image_directory, arguments.sharing)
             print(f"The files for the firmware image are in {arguments.image_directory}.")
     return 0
 

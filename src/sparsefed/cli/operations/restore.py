@@ -28,8 +28,8 @@ from sparsefed.operations.inventory import read_device_ids, read_key_digests
 _LOSS_NOTICE = """\
 Lost: all later updates, versions, enrollments and settings, every named token, and the
 revocations that no configuration directory has recorded.
-Configure again what you did not pass to this command, enroll later devices again,
-and create the named tokens again with 'sparsefed token create'.
+Configure again what you did not pass to this command, enroll later devices again, repeat
+each later --sharing none, and create the named tokens again with 'sparsefed token create'.
 Devices are locked out if this configuration directory lacks a later rotation:
   of the certificates: all that have connected or enrolled since, even with a factory key;
   of the cluster secret: those of them without a factory key.

@@ -166,7 +166,7 @@ def _add_announcements(
         widening = "reactive"
     if widening:
         fields["widening"] = WIDENINGS.index(widening)
-    if site and site.sharing == "none":
+    if privacy.is_unshared(context, record):
         fields["site_shares_nothing"] = True
     return dataclasses.replace(reply, **fields) if fields else reply
 

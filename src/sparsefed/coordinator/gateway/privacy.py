@@ -27,11 +27,18 @@ _MINIMUM_BLOCK_NONZERO_COUNT = 256
 _MAXIMUM_CHI_SQUARED = 250
 
 
+def is_unshared(context: RequestContext, record: DeviceRecord) -> bool:
+    """An erased unit has no site, whose setting may have been `none`."""
+    site = context.view.sites.get(record.enrollment.site)
+    is_site_unshared = site is not None and site.sharing == "none"
+    return is_site_unshared or record.enrollment.shares_nothing or is_erased(record)
+
+
 def receive_check_in(
     context: RequestContext, record: DeviceRecord, check_in: CheckIn
 ) -> tuple[DeviceRecord, CheckIn]:
     """Return `record` with the device's privacy state, and what may be read of `check_in`."""
-    shares_nothing = check_in.shares_nothing or _is_unshared(context, record)
+    shares_nothing = check_in.shares_nothing or is_unshared(context, record)
     if not shares_nothing and context.view.control.plan.privacy is None:
         return replace(record, privacy=None) if record.privacy else record, check_in
     is_spent = check_in.is_allowance_spent or _has_used_allowance(context, record)
@@ -62,7 +69,7 @@ def find_exclusion(context: RequestContext, record: DeviceRecord, check_in: Chec
 
 
 def find_refusal(context: RequestContext, record: DeviceRecord) -> Reason:
-    if _is_unshared(context, record) or (record.privacy or _NO_STATE).shares_nothing:
+    if is_unshared(context, record) or (record.privacy or _NO_STATE).shares_nothing:
         return Reason.NOT_SHARING
     return Reason.ALLOWANCE_SPENT if _has_used_allowance(context, record) else Reason.NONE
 
@@ -99,11 +106,6 @@ def _remove_reports(progress: ModelProgress) -> ModelProgress:
     """Delete what the device has sent before its setting."""
     screening = progress.screening and replace(progress.screening, sketch=b"")
     return replace(progress, screening=screening, **dict.fromkeys(_REPORT_NAMES))
-
-
-def _is_unshared(context: RequestContext, record: DeviceRecord) -> bool:
-    site = context.view.sites.get(record.enrollment.site)
-    return record.enrollment.shares_nothing or (site is not None and site.sharing == "none")
 
 
 def _has_used_allowance(context: RequestContext, record: DeviceRecord) -> bool:

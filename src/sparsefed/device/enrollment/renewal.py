@@ -58,6 +58,8 @@ class CredentialRenewal:
         self._is_key_registered = False
         self._sent_key = b""
         self._has_moved = False
+        self.has_foreign_rows = False
+        """Whether the rows may be of another location than the last reply's `move_tag`."""
         self._apply_record()
 
     @property
@@ -74,7 +76,9 @@ class CredentialRenewal:
         with contextlib.suppress(OSError):  # The next reply then repeats all of this.
             storage = self._agent.storage
             if (reply.unit_id or reply.move_tag) and isinstance(storage, DirectoryStorage):
+                self.has_foreign_rows = True  # It stays so if `update_owner` raises.
                 self._has_moved = update_owner(storage, reply, self._agent.observer)
+                self.has_foreign_rows = self._has_moved
             if reply.has_renewal_key and self._sent_key:
                 self._file.save_key_tag(self._sent_key, reply.renewal_key_tag)
                 self._is_key_registered = True

@@ -30,7 +30,7 @@ from sparsefed.device.state.updates import UpdateStore
 from sparsefed.device.trainer import Trainer
 from sparsefed.model.fixed_point import SCALE
 from sparsefed.protocol.credentials import Credential
-from sparsefed.protocol.messages import Assignment, CheckIn, Reason, Reply, UpdateHeader, Verdict
+from sparsefed.protocol.messages import Assignment, CheckIn, Reply, UpdateHeader, Verdict
 from sparsefed.protocol.privacy import compute_sample_magnitude, encode_epsilon, restrict_check_in
 
 SITE_SHARING_FILE_NAME = "site-sharing"
@@ -105,14 +105,20 @@ class PrivacyGuard:
         is_private = self._allowance is None or self._holds_sample(header.model_id, header.sequence)
         return is_private and not self.shares_nothing
 
-    def receive_reply(self, message: CheckIn | UpdateHeader, reply: Reply) -> None:
-        """Call it before the agent saves the verdict."""
+    def receive_reply(
+        self, message: CheckIn | UpdateHeader, reply: Reply, has_foreign_rows: bool
+    ) -> None:
+        """Call it before the agent saves the verdict.
+
+        With `has_foreign_rows`, the unit has moved, and its rows keep their site's `none`.
+        """
         if self._allowance and reply.verdict is Verdict.SUPERSEDED:
             self._allowance.count_sample()
-        # The other replies can lack the setting. An erased unit has no site.
+        # The other replies can lack the setting.
         has_setting = isinstance(message, CheckIn) and not message.model_id
-        has_setting &= reply.identity is None and reply.reason is not Reason.REVOKED
-        if has_setting or reply.site_shares_nothing:
+        if reply.site_shares_nothing or (
+            has_setting and reply.identity is None and not has_foreign_rows
+        ):
             self._site = _SiteRecord(reply.site_shares_nothing)
             if self._site != self._saved_site:
                 write_state(self._site_storage, SITE_SHARING_FILE_NAME, self._site)

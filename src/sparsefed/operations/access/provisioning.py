@@ -1,6 +1,7 @@
 """The operator's side of enrollment at first boot: the factory keys and the firmware image."""
 
 from collections.abc import Collection, Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -22,6 +23,7 @@ from sparsefed.protocol.credentials import (
     INITIAL_WEIGHTS_FILE_NAME,
     MANIFEST_FILE_NAME,
     encode_bootstrap,
+    load_bootstrap,
 )
 from sparsefed.protocol.privacy import Sharing
 
@@ -86,9 +88,12 @@ def provision_devices(
 
 
 def write_image_directory(
-    client: OperatorClient, directory: Path, sharing: Sharing = "updates"
+    client: OperatorClient, directory: Path, sharing: Sharing | None = None
 ) -> None:
-    """Write the files that are the same on every device."""
+    """Write the files that are the same on every device. Without `sharing`, an image keeps it."""
+    if sharing is None:
+        with suppress(OSError, InputError):
+            sharing = load_bootstrap(directory).sharing
     cluster, (manifest, initial_weights) = client.read_in_one_epoch(
         lambda: (client.send_enrollment(EnrollmentRequest([])), client.get_model())
     )
@@ -106,7 +111,7 @@ def write_image_directory(
         cluster.addresses,
         cluster.authority_certificate,
         cluster.daily_bytes,
-        sharing,
+        sharing or "updates",
         cluster.privacy_epsilon,
         cluster.is_privacy_yearly,
     )
