@@ -487,6 +487,8 @@ class _EnrollmentBatch:
             shares_nothing=self._shares_nothing(predecessor),
         )
         if predecessor:
+            if is_rename:
+                self._check_rename(predecessor.record.enrollment.site, row.site)
             location = _compute_location(predecessor.record.enrollment, row.site, is_rename)
             if location != enrollment.get_location_digest():
                 enrollment = replace(enrollment, location_digest=location)
@@ -517,11 +519,8 @@ class _EnrollmentBatch:
             shares_nothing=self._shares_nothing(device),
         )
         if row.site != (earlier := device.record.enrollment).site:
-            if is_rename and self._is_unshared(earlier.site) and not self._is_unshared(row.site):
-                raise InputError(
-                    f"the site {earlier.site!r} has sharing none. Before the rename, run "
-                    f"'sparsefed configure --sharing none --site' with {row.site!r}"
-                )
+            if is_rename:
+                self._check_rename(earlier.site, row.site)
             record = record.replace_enrollment(
                 location_digest=_compute_location(earlier, row.site, is_rename),
                 has_moved=earlier.has_moved or not is_rename,
@@ -532,6 +531,13 @@ class _EnrollmentBatch:
             self._keyed_records[device.number] = record
         self._change_record(device, record)
         self._issue_secret(device.number, record)
+
+    def _check_rename(self, old_site: str, new_site: str) -> None:
+        if self._is_unshared(old_site) and not self._is_unshared(new_site):
+            raise InputError(
+                f"the site {old_site!r} has sharing none. Before the rename, run "
+                f"'sparsefed configure --sharing none --site' with {new_site!r}"
+            )
 
     def _is_unshared(self, site: str) -> bool:
         return site in self._view.sites and self._view.sites[site].sharing == "none"
