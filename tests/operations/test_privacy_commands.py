@@ -11,7 +11,9 @@ from sparsefed.errors import InputError
 from sparsefed.operations.backup.archive import read_archive
 from sparsefed.protocol.credentials import load_bootstrap, load_credential
 from sparsefed.protocol.messages import Reason, Verdict
+from sparsefed.protocol.serving import Comparison
 from sparsefed.protocol.surges import SurgeCounts
+from sparsefed.version import VERSION_CODE
 from tests.support.backups import lose_all_disks, train_rounds
 from tests.support.operated_cluster import send_request
 from tests.support.polling import wait_until
@@ -125,6 +127,9 @@ def test_site_without_sharing_stores_no_report_and_refuses_updates(cluster, devi
     assert (credential.sharing, credential.site_sharing) == ("updates", "none")
     with pytest.raises(InputError, match="Before the rename"):
         cluster.client.enroll_devices([("d", "Christiania", 128)], rename_sites=True)
+    cluster.read_output("revoke", "--device", "d")
+    with pytest.raises(InputError, match="Before the rename"):
+        cluster.client.enroll_devices([("d", "Christiania", 128)], True, rename_sites=True)
 
 
 def test_restore_keeps_a_later_sharing_none(cluster, devices, tmp_path):
@@ -237,6 +242,37 @@ def test_restore_of_an_earlier_backup_erases_again(cluster, erased, tmp_path):
     lose_all_disks(cluster)
     cluster.read_output("restore", tmp_path / "earlier")
     assert_is_erased(cluster, erased, tmp_path)
+
+
+def test_erased_site_leaves_the_history_of_rollouts(cluster, tmp_path):
+    rows = [(f"ap{i}", f"site{i // 2}" if i > 1 else SITE, 128) for i in range(60)]
+    devices = cluster.enroll(rows)
+    cluster.start_next_round()
+    for _ in range(2):
+        for device in devices[:2]:
+            device.contribute()
+        cluster.start_next_round()
+    cluster.read_output("rollout", "start", 1, "--steps", "5,100", "--step-hours", 1)
+    for index, device in enumerate(devices):
+        percent = {0: 130, 1: 125}.get(index // 2, 95)
+        fields = {"serving_version": 2, "comparison": Comparison(2, 1, 12, percent)}
+        device.check_in(agent_version=VERSION_CODE, can_train=False, **fields)
+    cluster.start_next_round()
+    assert f"at 2 sites, such as {SITE}" in cluster.read_output("status")
+    cluster.read_output("backup", "--output", tmp_path / "earlier")
+
+    cluster.read_output("revoke", "--device", "ap0", "--erase")
+    cluster.read_output("revoke", "--device", "ap1", "--erase")
+
+    for is_restored in (False, True):
+        if is_restored:
+            lose_all_disks(cluster)
+            cluster.read_output("restore", tmp_path / "earlier")
+        output = cluster.read_output("rollout", "status")
+        assert "at 2 sites, such as site1" in output
+        cluster.read_output("backup", "--output", tmp_path / "later")
+        backup = repr(list(read_archive(tmp_path / "later")))
+        assert SITE not in output + json.dumps(cluster.read_status()) + backup
 
 
 def test_erased_names_leave_the_log_and_the_table(cluster, erased, tmp_path):

@@ -7,6 +7,7 @@ import msgspec
 from sparsefed.budget.plan import Plan
 from sparsefed.budget.settings import Settings
 from sparsefed.budget.sites import SiteSettings
+from sparsefed.coordinator.rollouts.site_names import add_site_names
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.view import read_view_with
 from sparsefed.operations.backup.freshness import read_backup_state
@@ -146,6 +147,6 @@ async def read_cluster_status(context: CoordinatorContext, node: NodeInterface) 
         zero_version_count=count_zero_versions(
             context.manifest, [record for record in versions if record.version >= recent_version]
         ),
-        rollouts=describe_rollouts(view),
+        rollouts=describe_rollouts(await add_site_names(context, view)),
         last_good_version=get_last_good_version(health, head) if health else None,
     )

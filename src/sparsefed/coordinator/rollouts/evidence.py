@@ -124,8 +124,8 @@ def describe_harm(evidence: Evidence) -> str | None:
     if estimate := next((item for item in evidence.estimates if item.is_worse), None):
         return describe_estimate(estimate)
     for harm in evidence.site_harms:
-        group = f"at {harm.site_count} sites, such as {harm.worst_sites[0]}"
-        return f"{_describe_excess(harm.metric, harm.mean)} {group}"
+        example = f", such as {harm.worst_sites[0]}" if harm.worst_sites else ""
+        return f"{_describe_excess(harm.metric, harm.mean)} at {harm.site_count} sites{example}"
     return None
 
 

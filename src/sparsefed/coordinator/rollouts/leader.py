@@ -4,11 +4,12 @@ import dataclasses
 
 import structlog
 
-from sparsefed.coordinator.devices.records import DeviceRecord
+from sparsefed.coordinator.devices.store import StoredDevice
 from sparsefed.coordinator.models.versions import is_version_retained
 from sparsefed.coordinator.rollouts.assignment import choose_sample_stride, list_sample
 from sparsefed.coordinator.rollouts.decision import decide_rollouts, is_decision_due
 from sparsefed.coordinator.rollouts.records import Outcome, Rollouts
+from sparsefed.coordinator.rollouts.site_names import remove_site_names
 from sparsefed.coordinator.rollouts.store import find_version_to_save, write_rollouts
 from sparsefed.coordinator.rollouts.transitions import cancel_rollout, release_version
 from sparsefed.coordinator.state.context import CoordinatorContext
@@ -32,7 +33,9 @@ async def advance_rollouts(context: CoordinatorContext, view: ClusterView, now: 
         # Only a standby that publishes half of the retention window without a leader causes this.
         record = release_version(cancel_rollout(record, "its version has expired", now), now)
     elif is_decision_due(view):
-        record = decide_rollouts(view, await _read_sample(context, view))
+        sample = await _read_sample(context, view)
+        record = decide_rollouts(view, [device.record for device in sample])
+        record = remove_site_names(record, sample)
     else:
         return False
     if await write_rollouts(context, view, record):
@@ -52,11 +55,12 @@ def log_transition(old: Rollouts, new: Rollouts) -> None:
         _logger.info("serving_version_changed", version=new.serving_version)
 
 
-async def _read_sample(context: CoordinatorContext, view: ClusterView) -> list[DeviceRecord]:
+async def _read_sample(context: CoordinatorContext, view: ClusterView) -> list[StoredDevice]:
     device_count, rollout = sum(view.control.device_counts.values()), view.rollouts.running
     stride = rollout.sample_stride if rollout else choose_sample_stride(device_count)
-    numbers, records = list_sample(device_count, stride, view.rollouts.started_count), []
+    numbers = list_sample(device_count, stride, view.rollouts.started_count)
+    sample: list[StoredDevice] = []
     for start in range(0, len(numbers), _PAGE_SIZE):
         devices = await context.devices.read_optional(numbers[start : start + _PAGE_SIZE])
-        records += [device.record for device in devices if device]
-    return records
+        sample += filter(None, devices)
+    return sample

@@ -44,13 +44,22 @@ class Estimate(msgspec.Struct, frozen=True):
         return self.is_precise and not self.is_suspect
 
 
-class SiteHarm(msgspec.Struct, frozen=True):
+class SiteReference(msgspec.Struct, frozen=True, array_like=True):
+    """A device of the site, and the start of its location digest."""
+
+    device_number: int
+    location_tag: bytes
+
+
+class SiteHarm(msgspec.Struct, frozen=True, omit_defaults=True):
     """A group of sites at which the candidate is worse."""
 
     metric: Metric
     site_count: int
     mean: float
     worst_sites: tuple[str, ...]
+    references: tuple[SiteReference, ...] = ()
+    """They replace `worst_sites` in the stored record. See `site_names`."""
 
 
 class Evidence(msgspec.Struct, frozen=True):

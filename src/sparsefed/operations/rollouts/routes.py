@@ -7,6 +7,7 @@ from aiohttp import web
 
 from sparsefed.coordinator.rollouts import changes
 from sparsefed.coordinator.rollouts.records import FLEET_PIN, Outcome
+from sparsefed.coordinator.rollouts.site_names import add_site_names
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.operations.change_guard import guard_change
@@ -32,7 +33,8 @@ class RolloutRoutes:
         ]
 
     async def get_status(self, request: web.Request) -> web.Response:
-        return create_json_response(messages.describe_rollouts(await read_view(self._context)))
+        view = await add_site_names(self._context, await read_view(self._context))
+        return create_json_response(messages.describe_rollouts(view))
 
     async def start_rollout(self, request: web.Request) -> web.Response:
         body = await read_json_body(request, messages.StartRequest)

@@ -50,7 +50,8 @@ def tabulate_evidence(evidence: Evidence) -> TextTable:
     rows = [_create_estimate_row(estimate) for estimate in evidence.estimates]
     for harm in evidence.site_harms:
         label, factor = _METRIC_LABELS[harm.metric]
-        group = f"{harm.site_count} sites: {', '.join(map(isolate_name, harm.worst_sites))}"
+        names = ", ".join(map(isolate_name, harm.worst_sites))
+        group = f"{harm.site_count} sites" + (names and f": {names}")
         rows.append((label, group, "-", f"{factor * harm.mean:+z.2f}", "-", "worse"))
     return TextTable(
         ("Candidate's excess", "Group", "Devices", "Mean", "95% interval", "Verdict"), rows
