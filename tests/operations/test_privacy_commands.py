@@ -177,7 +177,13 @@ def test_version_below_the_minimum_reveals_nothing(cluster, devices, tmp_path):
     withheld, rollback = cluster.client.list_versions(3)
     assert (withheld.update_counts[0], withheld.checksums) == (1, second.checksums)
     assert rollback.checksums == first.checksums
-    for command in (["export", "--version", 3, "--output", tmp_path / "file"], ["rollback", 3]):
+    for command in (
+        ["export", "--version", 3, "--output", tmp_path / "file"],
+        ["rollback", 3],
+        ["tag", 3, "--name", "stable"],
+        ["configure", "--site", "Oslo", "--pin-version", 3],
+        ["rollout", "start", 3],
+    ):
         assert "below minimum_update_count" in cluster.read_error(*command)
     assert np.array_equal(*map(cluster.client.download_lattice, (1, 4)))
 
@@ -242,6 +248,20 @@ def test_restore_of_an_earlier_backup_erases_again(cluster, erased, tmp_path):
     lose_all_disks(cluster)
     cluster.read_output("restore", tmp_path / "earlier")
     assert_is_erased(cluster, erased, tmp_path)
+
+
+def test_revoked_id_can_be_erased_after_a_restore_has_lost_its_record(cluster, devices, tmp_path):
+    cluster.read_output("backup", "--output", tmp_path / "earlier")
+    cluster.enroll([(NAME, SITE, 128)])
+    cluster.read_output("revoke", "--device", NAME)
+    lose_all_disks(cluster)
+    cluster.read_output("restore", tmp_path / "earlier")
+    for _ in range(2):
+        cluster.read_output("revoke", "--device", NAME, "--erase")
+    cluster.read_output("backup", "--output", tmp_path / "later")
+    assert NAME not in repr(list(read_archive(tmp_path / "later")))
+    assert cluster.client.enroll_devices([(NAME, SITE, 128)]) == []
+    wait_until(lambda: not list_files_with(cluster.config.directory / "revocations", NAME))
 
 
 def test_erased_site_leaves_the_history_of_rollouts(cluster, tmp_path):

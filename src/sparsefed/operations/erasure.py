@@ -1,9 +1,16 @@
 """`revoke --erase`: revokes devices, and removes their names and reports."""
 
+import asyncio
 from collections.abc import Sequence
 
 from sparsefed.coordinator.devices.erasure import LAST_ERASURE_KEY, compute_pseudonym, erase_record
-from sparsefed.coordinator.devices.revocations import create_revocation_puts
+from sparsefed.coordinator.devices.revocations import (
+    Revocation,
+    create_list_puts,
+    create_revocation_puts,
+    decode_pages,
+    read_pages,
+)
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.transactions import Transaction
 from sparsefed.errors import InputError
@@ -15,15 +22,40 @@ _PAGE_MARGIN = 2
 
 
 async def check_erasable(context: CoordinatorContext, device_ids: Sequence[str]) -> None:
-    """Raise InputError unless each of `device_ids` is enrolled, or is already erased."""
-    known = await context.devices.find_by_ids([*device_ids, *map(compute_pseudonym, device_ids)])
-    for device_id in device_ids:
-        if device_id not in known and compute_pseudonym(device_id) not in known:
-            raise InputError(f"device {device_id!r} is not enrolled")
+    """Raise InputError unless each of `device_ids` is enrolled, revoked or already erased."""
+    if unknown_ids := await _list_ids_without_record(context, device_ids):
+        revoked_ids = {item.device_id for item in await _read_revocations(context)}
+        for device_id in unknown_ids:
+            if revoked_ids.isdisjoint([device_id, compute_pseudonym(device_id)]):
+                raise InputError(f"device {device_id!r} is not enrolled")
 
 
 async def erase_devices(context: CoordinatorContext, device_ids: Sequence[str]) -> None:
-    """Erase every record that has had one of `device_ids`. The caller then redacts the pages."""
+    """Record the pseudonym of each of `device_ids`. The caller then redacts the pages."""
+    await _erase_records(context, device_ids)
+    # A restore can lose a device's record, and keep its revocation.
+    if lost_ids := await _list_ids_without_record(context, device_ids):
+        revocations, pseudonyms = (
+            await _read_revocations(context),
+            {*map(compute_pseudonym, lost_ids)},
+        )
+        if redacted := {item.redact(pseudonyms) for item in revocations} - revocations:
+            await context.metadata.transact({}, create_list_puts(list(redacted)))
+
+
+async def _list_ids_without_record(
+    context: CoordinatorContext, device_ids: Sequence[str]
+) -> list[str]:
+    known = await context.devices.find_by_ids([*device_ids, *map(compute_pseudonym, device_ids)])
+    return [name for name in device_ids if not (name in known or compute_pseudonym(name) in known)]
+
+
+async def _read_revocations(context: CoordinatorContext) -> set[Revocation]:
+    return await asyncio.to_thread(decode_pages, await read_pages(context.metadata))
+
+
+async def _erase_records(context: CoordinatorContext, device_ids: Sequence[str]) -> None:
+    """Erase every record that has had one of `device_ids`."""
     epoch_id = (await context.model.read_epoch()).epoch_id
     while devices := await context.devices.find_all_id_holders(device_ids):
         erased = [device._replace(record=erase_record(device.record)) for device in devices]
@@ -33,5 +65,5 @@ async def erase_devices(context: CoordinatorContext, device_ids: Sequence[str]) 
         if await context.devices.write_records(erased, Transaction(puts=puts)):
             return
         if len(device_ids) > 1:  # Gateways keep writing, and a smaller batch conflicts less often.
-            await erase_devices(context, device_ids[: len(device_ids) // 2])
+            await _erase_records(context, device_ids[: len(device_ids) // 2])
             device_ids = device_ids[len(device_ids) // 2 :]
