@@ -4,10 +4,13 @@ import dataclasses
 import itertools
 import os
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from sparsefed.compression.codec import add_payload
 from sparsefed.device import runner
+from sparsefed.device.privacy import randomizer
 from sparsefed.device.privacy.allowance import (
     ALLOWANCE_FILE_NAME,
     Allowance,
@@ -142,6 +145,22 @@ def test_device_sends_one_sample_from_the_operating_system(start_private_fleet):
         assert not device.agent.updates.read_residual().any()
         device.observer.assert_mass_reconciles(device.agent.updates)
         assert device.observer.exchanges[-1][1].reason is Reason.ALLOWANCE_SPENT
+
+
+def test_uploaded_payload_has_only_the_signs_of_the_sample(start_private_fleet, monkeypatch):
+    def draw_sample(change, calibration, _source, draw=randomizer.draw_sample):
+        draws.append((calibration, draw(change, calibration, np.random.default_rng(1).bytes)))
+        return draws[-1][1].copy()
+
+    draws = []
+    monkeypatch.setattr(randomizer, "draw_sample", draw_sample)
+    _, [device] = start_private_fleet()
+    run_hours([device], 0.5)
+    [(calibration, sample)], [(_, payload)] = draws, device.observer.list_acknowledged_updates()
+    assert calibration == randomizer.calibrate_randomizer(8.0)
+    add_payload(values := np.zeros(len(sample), np.int32), payload)
+    threshold = np.sort(np.abs(sample))[-np.count_nonzero(values)]
+    assert np.array_equal(values, values.max() * np.sign(sample) * (np.abs(sample) >= threshold))
 
 
 def test_size_and_time_of_the_upload_do_not_depend_on_training(start_private_fleet):
