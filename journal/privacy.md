@@ -53,3 +53,37 @@ sample's signal is that device's own variation. A server step that shrinks each 
   versions, so the likely cause is that a small fleet's model fits its own devices. With 384 training devices in the harness, there was no gap.
 - 160 simulated devices with 740 reboots, 76 wipes, 30% lost responses and a restore drew 93 samples, none twice.
 - The sampler's test detects a probability p that is 0.04 too high, a tail that is 1.2 times too small, and noise that is 3% too weak, at epsilon 3.
+
+## Independent check
+
+A model that wrote none of the code checked the sampler. The paper's text was not available, so the reference was its abstract and the PrivUnitG
+of `apple/ml-projunit` (`PrivUnitAlgs.py`, `utilities.py`, commit 17c630b2).
+
+- **Derivation.** Against N(0, I), the density is p / t in a cap of mass t, and (1 - p) / (1 - t) outside, for every input. The largest ratio is therefore
+  p (1 - t) / ((1 - p) t). The reference solves that for t at a given p, and `calibrate_randomizer` splits epsilon; both give e^epsilon.
+  A zero, missing or non-finite change gets a random direction. That is a mixture of valid inputs, so the bound holds for it too.
+- **After the sample.** Top-k, the signs and the fixed magnitude use only the sample. A refused update returns exactly those signs to the residual.
+
+| Epsilon | p | Reference's p (steps of 0.01) | Threshold | m | Reference's m |
+|---|---|---|---|---|---|
+| 1 | 0.589 | 0.59 | 0.398 | 0.39746 | 0.39746 |
+| 4 | 0.793 | 0.79 | 1.511 | 1.51562 | 1.51563 |
+| 8 | 0.900 | 0.90 | 2.746 | 2.74293 | 2.74293 |
+| 32 | 0.982 | 0.98 | 7.086 | 7.09186 | 7.09172 |
+
+`randomize_change` with 2 of 4 values has 24 outputs. In 60,000 draws each of two opposite changes, zeros and a NaN, the largest logarithm of a ratio of
+frequencies was 0.98 at epsilon 1, and 2.79 at epsilon 3. Zeros and the NaN gave uniform outputs (chi-squared 21 to 25, with 23 degrees of freedom).
+
+The tests caught five of eight planted defects, including a p that is 0.05 higher, a 10% larger alpha and 5% less noise. They missed a wrong epsilon in either
+caller of the sampler, and signs that follow the change. `test_uploaded_payload_has_only_the_signs_of_the_sample` now catches those.
+
+| Leak | Fix |
+|---|---|
+| `provision --sharing none` never reached a unit that had booted, and an erased unit left its site's `none` after a reply without a reason | Replies announce the gateway's own decision, `is_unshared` |
+| After a cut download, a moved unit reported on the rows of a site with `none` | The setting stays until the rows are deleted |
+| A repeated `provision`, or `enroll` after a restore, overwrote `none` in existing files | They keep it without `--sharing` |
+| The file `impact` outlasted a move, and was in OpenWrt's backups | It counts as telemetry |
+| A rollout's evidence and cause kept an erased unit's site | The record refers to a device of the site. Redacting at the erasure would miss restores, and race with the leader |
+| An ID whose record a restore had lost could not be erased | Its revocation suffices |
+
+On three nodes with two models, an erased ID stayed only in a node's log and in etcd's write-ahead log and database file, which hold small batches of the record log.
