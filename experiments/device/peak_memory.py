@@ -33,12 +33,19 @@ SETTINGS = Settings(daily_bytes=4 * 10**9, round_seconds=6, quorum=1, recipe=Rec
 FUTURE_ROW_COUNT = 300  # Their dates stay within 15 hours of the clock.
 
 
-def create_telemetry(column_count, day_count):
+def create_telemetry(column_count, day_count, interval_seconds):
+    day_count = day_count * 300 // interval_seconds  # The generator's rows are 300 s apart.
     parts = [generate_telemetry(0, index, 0, day_count) for index in range(column_count)]
     values = np.hstack([part.values[:, :2] for part in parts])[:, :column_count]
-    start_time = 300 * (time.time() // 300 - len(values) + FUTURE_ROW_COUNT // 2)
+    start_index = time.time() // interval_seconds - len(values) + FUTURE_ROW_COUNT // 2
     columns = tuple(f"column_{index}" for index in range(column_count))
-    return replace(parts[0], start_time=start_time, columns=columns, values=values)
+    return replace(
+        parts[0],
+        start_time=interval_seconds * start_index,
+        interval_seconds=interval_seconds,
+        columns=columns,
+        values=values,
+    )
 
 
 def append_row(path, row):
@@ -82,6 +89,7 @@ def main():
     parser.add_argument("--parameter-count", type=int, default=16_250_000)
     parser.add_argument("--column-count", type=int, default=2)
     parser.add_argument("--day-count", type=int, default=30, help="in the telemetry file")
+    parser.add_argument("--interval-seconds", type=int, default=300, help="between rows")
     parser.add_argument("--version-count", type=int, default=3)
     parser.add_argument("--replacement-count", type=int, default=0, help="for each interpreter")
     parser.add_argument("--replace-file", action="store_true", help="at each row")
@@ -90,7 +98,9 @@ def main():
     )
     parser.add_argument("--python", nargs="+", default=[sys.executable])
     arguments = parser.parse_args()
-    telemetry = create_telemetry(arguments.column_count, arguments.day_count)
+    telemetry = create_telemetry(
+        arguments.column_count, arguments.day_count, arguments.interval_seconds
+    )
     config = ForecasterConfig(arguments.parameter_count, telemetry.columns[0], telemetry.columns)
     with (
         tempfile.TemporaryDirectory() as name,
