@@ -3,15 +3,21 @@ import itertools
 import numpy as np
 import pytest
 
+from sparsefed.budget.costs import compute_contact_bytes, estimate_download_bytes
+from sparsefed.budget.planner import create_plan
+from sparsefed.budget.settings import Settings
+from sparsefed.budget.sites import compute_minimum_site_bytes
 from sparsefed.compression.codec import encode_dense
 from sparsefed.coordinator.downloads import differences
-from sparsefed.coordinator.downloads.catch_up import ANCHOR_INTERVAL, find_route
+from sparsefed.coordinator.downloads.catch_up import ANCHOR_INTERVAL, find_route, plan_download
 from sparsefed.coordinator.downloads.differences import DifferenceStore
+from sparsefed.coordinator.downloads.rollbacks import NONE_REJECTED
 from sparsefed.coordinator.gateway.admission import Admission
 from sparsefed.coordinator.leader import retention
 from sparsefed.coordinator.models.live_blobs import list_live_blobs
 from sparsefed.coordinator.models.records import Head
-from sparsefed.protocol.messages import Action, PartialDownload
+from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.protocol.messages import Action, PartialDownload, ShellProgress
 from sparsefed.storage.blob_directory import BlobDirectory
 
 
@@ -125,3 +131,29 @@ async def test_difference_survives_the_eviction_of_its_own_records(harness, monk
     expected = await DifferenceStore(harness.context).read_difference(key)
     monkeypatch.setattr(differences, "_MAXIMUM_ENTRY_COUNT", 3)
     assert await DifferenceStore(harness.context).read_difference(key) == expected
+
+
+@pytest.mark.parametrize("has_gate", [False, True])
+async def test_device_on_the_smallest_site_budget_reaches_the_head_every_day(has_gate):
+    manifest = create_manifest(ForecasterConfig(16_250_000))
+    plan = create_plan(manifest, Settings(), {128: 300})
+    daily_count, period_slots = round(plan.rounds_per_day), plan.get_contact_slots(128)
+    byte_limit = compute_minimum_site_bytes(manifest, plan)
+    byte_limit -= compute_contact_bytes(byte_limit + plan.shells[0].upload_bytes) - byte_limit
+
+    async def read_difference(key):
+        version_count, move_limit = key.to_version - key.from_version, plan.shells[0].move_limit
+        size = estimate_download_bytes(manifest, plan.recipe.downlink, 0, move_limit, version_count)
+        return bytes(int(size)), 0
+
+    progress = ShellProgress(1_010)
+    for day in range(1, 8):
+        head = Head(version=1_010 + day * daily_count)
+        # The serving version and the candidate were the head 7 and 3 hours ago.
+        held = tuple(head.version - hours * daily_count // 24 for hours in (7, 3) if has_gate)
+        parts, shell_count = await plan_download(
+            head, NONE_REJECTED, [progress], period_slots, [byte_limit], read_difference, held
+        )
+        assert shell_count == 1
+        assert {*held[:1]} <= {part.to_version for part in parts}
+        progress = ShellProgress(head.version)

@@ -52,7 +52,7 @@ def find_route(
     for version in held_versions:
         if version > from_version and is_valid_step(head, rejected, from_version, version):
             route.add(version)
-    if head.version - from_version > 2 * period_slots + ANCHOR_INTERVAL:
+    if _is_behind_schedule(head, from_version, period_slots):
         for index in math.ceil(from_version / ANCHOR_INTERVAL), head.version // ANCHOR_INTERVAL:
             anchor = index * ANCHOR_INTERVAL
             if is_valid_step(head, rejected, from_version, anchor):
@@ -69,7 +69,40 @@ async def plan_download(
     read_difference: DifferenceReader,
     held_versions: Sequence[int] = (),
 ) -> DownloadPlan:
-    """Return a new transfer. `byte_limits[s]` bounds the total of the parts up to shell `s`."""
+    """Return a new transfer. `byte_limits[s]` bounds the total of the parts up to shell `s`.
+
+    Each version on a route adds bytes. A site's smallest budget pays for a day's versions with one
+    of them, so a late device that cannot reach the head omits the anchors and the candidate.
+    """
+    plan = await _plan_parts(
+        head, rejected, shells, period_slots, byte_limits, read_difference, held_versions
+    )
+    if (
+        plan.shell_count == 0
+        and max(held_versions, default=0) > shells[0].version
+        and _is_behind_schedule(head, shells[0].version, period_slots)
+    ):
+        return await _plan_parts(
+            head,
+            rejected,
+            shells[:1],
+            math.inf,
+            byte_limits[:1],
+            read_difference,
+            held_versions[:1],
+        )
+    return plan
+
+
+async def _plan_parts(
+    head: Head,
+    rejected: RejectedVersions,
+    shells: Sequence[ShellProgress],
+    period_slots: float,
+    byte_limits: Sequence[int],
+    read_difference: DifferenceReader,
+    held_versions: Sequence[int],
+) -> DownloadPlan:
     parts: list[Part] = []
     for shell, (progress, byte_limit) in enumerate(zip(shells, byte_limits, strict=True)):
         if progress.version > head.version:
@@ -123,6 +156,10 @@ def count_leading_shells(shells: Sequence[ShellProgress], version: int) -> int:
     """Return how many leading shells are at `version`."""
     stale = (index for index, progress in enumerate(shells) if progress.version != version)
     return next(stale, len(shells))
+
+
+def _is_behind_schedule(head: Head, version: int, period_slots: float) -> bool:
+    return head.version - version > 2 * period_slots + ANCHOR_INTERVAL
 
 
 def _list_steps(
