@@ -9,11 +9,13 @@ from sparsefed.budget.settings import Settings
 from sparsefed.coordinator.impact.groups import find_group
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
+from sparsefed.operations.changes.requests import replace_model
 from sparsefed.protocol.impact import ImpactCounts, ImpactGroup
 from sparsefed.protocol.serving import ServingAssignment
 from sparsefed.protocol.widening import decode_widening
 from sparsefed.units import SECONDS_PER_DAY
 from sparsefed.version import VERSION_CODE
+from tests.support import operated_cluster
 from tests.support.backups import lose_all_disks
 from tests.support.dashboard import open_dashboard
 from tests.support.operated_cluster import START_TIME, OperatedCluster, run_operated_cluster
@@ -77,6 +79,16 @@ def test_control_devices_are_told_what_to_omit(cluster):
 def test_own_model_has_no_control_groups(tmp_path):
     with run_operated_cluster(tmp_path) as cluster:
         assert "built-in forecaster" in cluster.read_error("configure", "--control-share", 0.1)
+
+
+def test_replacement_by_an_own_model_ends_the_control_groups(cluster):
+    devices = enroll_devices(cluster)
+    cluster.read_output("configure", "--control-share", 0.9)
+    replace_model(cluster.client, operated_cluster.MANIFEST, None, {}, True)
+    replies = [check_in(device) for device in devices]
+    assert {(reply.identity, reply.serving, reply.impact_group) for reply in replies} == {
+        (None, None, 0)
+    }
 
 
 def test_days_outlast_the_records_and_a_restore_and_reach_the_dashboard(cluster, tmp_path):

@@ -73,7 +73,7 @@ async def decide_check_in(
     serving = find_assignment(
         context.view.rollouts, device_number, record.enrollment, check_in.agent_version
     )
-    membership = find_membership(context.view, device_number, record, check_in)
+    membership = find_membership(context.manifest, context.view, device_number, record, check_in)
     if membership.group is ImpactGroup.WITHOUT_VERSION:
         serving = ServingAssignment(0)
     impact_report = update_impact_report(

@@ -7,6 +7,7 @@ from sparsefed.coordinator.devices.records import DeviceRecord, ImpactEntry, Imp
 from sparsefed.coordinator.impact.groups import find_group, is_sampled
 from sparsefed.coordinator.rollouts.assignment import find_pin
 from sparsefed.coordinator.state.view import ClusterView
+from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.impact import (
     MAXIMUM_ERROR_LEVEL,
     MAXIMUM_REPORTED_DAY_COUNT,
@@ -50,12 +51,17 @@ NO_MEMBERSHIP = Membership()
 
 
 def find_membership(
-    view: ClusterView, device_number: int, record: DeviceRecord, check_in: CheckIn
+    manifest: Manifest,
+    view: ClusterView,
+    device_number: int,
+    record: DeviceRecord,
+    check_in: CheckIn,
 ) -> Membership:
     """A device that could not report, or whose version is pinned, is in no group."""
     share = view.control.settings.control_share
     if (
         share is None
+        or "forecaster" not in manifest.attributes  # The setting outlasts a replacement.
         or record.privacy is not None
         or record.model_id != DEFAULT_MODEL_ID
         or check_in.agent_version < SERVING_VERSION_CODE
