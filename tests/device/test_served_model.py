@@ -194,6 +194,22 @@ def test_damaged_copy_is_never_used_and_is_downloaded_again(is_rebooted):
     assert_serves(agent, 2, agent.model.version)
 
 
+@pytest.mark.parametrize("content", [None, b"damaged"])
+def test_number_does_not_fall_if_the_serving_file_is_lost(content):
+    agent = boot_agent(tier=128)
+    for assignment in (None, ServingAssignment(2), ServingAssignment(1)):
+        run_contact(agent, 5, assignment)
+        agent.finish_transfer(Mock(transfer_number=1))
+    assert_serves(agent, 1, 7)
+    del agent.storage.files["serving"]
+    if content:
+        agent.storage.files["serving"] = content
+    for _ in range(2):
+        assert_serves(agent := boot_agent(agent.storage, 128), 5, 8)
+    run_contact(agent, 5, ServingAssignment(1))
+    assert_serves(agent, 1, 9)
+
+
 @pytest.mark.parametrize("is_shell_lost", [False, True])
 def test_restore_discards_the_copies_of_an_undone_history(is_shell_lost):
     agent = boot_agent(tier=128)

@@ -43,6 +43,8 @@ class _TransferRecord:
     version: int = 0
     """With `shell_count`, the active slice after the transfer. It reveals a shortened log."""
     shell_count: int = 0
+    serving_number: int = 0
+    """`ServedModel.stored_number`. It reveals the loss of that model's file."""
 
 
 class Agent:
@@ -103,6 +105,7 @@ class Agent:
             record = load_record(self.storage, _TRANSFER_FILE_NAME, _TransferRecord, self.observer)
             record = record or _TransferRecord(1)
             self.head.record_reached_slice(record.version, record.shell_count)
+            self.model.record_reached_number(record.serving_number)
             self._transfer_number = record.number
 
     def get_next_version(self) -> int:
@@ -144,7 +147,8 @@ class Agent:
     def finish_transfer(self, reply: Reply) -> None:
         """Advance the transfer number, once `head` has all parts of a check-in's reply."""
         number = max(reply.transfer_number + 1, self._transfer_number)
-        record = _TransferRecord(number, self.head.version, self.head.shell_count)
+        head_slice = self.head.version, self.head.shell_count
+        record = _TransferRecord(number, *head_slice, self.model.stored_number)
         overwrite_record(self.storage, _TRANSFER_FILE_NAME, record)
         self._transfer_number = number
         self.head.reached_version = record.version

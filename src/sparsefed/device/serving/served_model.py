@@ -49,6 +49,17 @@ class ServedModel:
             self._adopt_record(record or self._record)
             self._has_read_record = True
 
+    def record_reached_number(self, number: int) -> None:
+        """Take a `stored_number` from before this boot, which the file may have lost."""
+        if number > self._record.number and number >= self.version:
+            version = self.published_version
+            self._adopt_record(replace(self._record, served_version=version, number=number + 1))
+
+    @property
+    def stored_number(self) -> int:
+        """`version`, or 0 if that is the head's."""
+        return self._record.number
+
     @property
     def is_loaded(self) -> bool:
         """False while a state file is unreadable. The version and the weights are then unknown."""
