@@ -16,7 +16,8 @@ There is no index that a power loss could contradict. `Agent.model` became the s
 so that programs written for 0.3.1 obey a pin.
 
 A forecast during training used the weights under training. With an assignment, that would put an untested head into use. Larger tiers load the
-served weights beside them. The smallest one has no room, and forecasts without a version for those minutes.
+served weights beside them. The smallest one has no room, and at first forecast without a version for those minutes. With the gate on by default, that was every
+training of a healthy fleet. It now computes the two large kernels from the deflated copy, 108 rows at a time, and gets the same outputs.
 
 ## Scoring
 
@@ -52,6 +53,7 @@ counts, and a shadow that is scored at each contact. It also runs about four tim
 
 The wrong guess was that scoring is the peak. Sampling the stack showed 61 to 62 MB there. The peak is training, and it was 1.5 MB higher in those contacts
 that began while a calibration was suspended with its inputs. The second to last row did not show a gain by itself: runs differ by more than 1 MB.
-The margin is under 1 MB, and rows a minute apart were not measured again.
+The margin is under 1 MB. With `--interval-seconds 60` and 2 columns, the peak was 60.9 MB, and 63.5 with `--rollout`. With the streamed kernels and `--rollout`, it was
+62.0 and 62.7, and with 10 columns 63.4 (63.2 with 5-minute rows).
 
 The 512 MB tier holds two slices while it trains. It peaked at 252 MB with 2 columns, and at 217 MB with 10 once the heap was trimmed before each slice (one run each).

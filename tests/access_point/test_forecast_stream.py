@@ -1,11 +1,14 @@
 import dataclasses
 import tracemalloc
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
 from sparsefed.access_point.forecast_stream import ForecastStream
 from sparsefed.access_point.surge_counter import SurgeCounter
+from sparsefed.compression.codec import encode_dense
+from sparsefed.device.agent import Agent
 from sparsefed.device.local_model import LocalModel
 from sparsefed.device.observer import Observer
 from sparsefed.device.state.storage import MemoryStorage
@@ -17,6 +20,7 @@ from sparsefed.forecasting.quantiles import pretrained
 from sparsefed.model.digest import compute_model_digest
 from sparsefed.model.weights import compute_shell_checksum, compute_weights
 from sparsefed.protocol.messages import Identity, Part
+from sparsefed.protocol.serving import ServingAssignment
 from sparsefed.simulation.scenario.traffic import generate_telemetry
 from sparsefed.telemetry.measurements import format_timestamp
 from tests.support.telemetry_faults import inject_fault
@@ -216,6 +220,29 @@ def test_forecasts_during_training_hold_one_series_at_a_time():
         tracemalloc.stop()
     assert [forecast.training for forecast in forecasts] == [False, True, True, True]
     assert peak_bytes < 4_200_000
+
+
+def test_device_without_spare_memory_forecasts_with_its_served_version_while_it_trains():
+    config = ForecasterConfig(8_000_000)
+    manifest = create_manifest(config)
+    size = manifest.shell_bounds[1]
+    agent = Agent(Mock(tier=128), manifest, MemoryStorage())
+    agent.model.receive_assignment(ServingAssignment(1))
+    old, new = np.random.default_rng(0).integers(-1, 2, (2, size), dtype=np.int8)
+    for version, data, lattice in (0, encode_dense(old), old), (1, encode_dense(new - old), new):
+        sizes, checksum = (len(data), len(data)), compute_shell_checksum(lattice)
+        agent.head.receive_part(Part(0, version, version + 1, 0, *sizes, checksum), data)
+    agent.report_activation()
+    telemetry = generate_telemetry(0, 1, 1, day_count=3).select_columns(config.columns)
+    forecaster = Forecaster(manifest, lambda: telemetry)
+    stream = ForecastStream(
+        config, agent.model, forecaster, lambda: telemetry, has_spare_memory=False
+    )
+    origin_times = telemetry.timestamps[-3:]
+    expected = stream.poll(origin_times)
+    agent.model.get_weights = Mock(side_effect=MemoryError)
+    with agent.head.track_change(np.empty(size, np.float32), 1):
+        assert stream.poll(origin_times) == expected
 
 
 def count_level_alarms(feed):

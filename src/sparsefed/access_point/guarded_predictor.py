@@ -22,7 +22,7 @@ from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.blocks import Block, BlockFits, History, generate_blocks
 from sparsefed.forecasting.candidates import GuardInputs, SampleForecasts, list_batches
 from sparsefed.forecasting.features import Floats, Rows
-from sparsefed.forecasting.forecaster import Forecaster, ModelSlice
+from sparsefed.forecasting.forecaster import Forecaster, ModelSlice, ReadOnlySlice
 from sparsefed.forecasting.guard import LOCAL_CANDIDATE_COUNT, Guard, Source
 from sparsefed.forecasting.network import Network
 from sparsefed.forecasting.quantiles.distribution import Distribution
@@ -30,6 +30,7 @@ from sparsefed.forecasting.surge.classifier import SurgeClassifier
 from sparsefed.forecasting.surge.flag import Surges
 from sparsefed.forecasting.surge.onsets import Values
 from sparsefed.forecasting.surge.shared_network import SurgeNetwork
+from sparsefed.model.weights import WeightStream
 from sparsefed.samples.row_log import get_history_capacity
 from sparsefed.telemetry.measurements import Telemetry
 
@@ -57,6 +58,7 @@ class ActiveModel(Protocol):
     @property
     def training_slice(self) -> ModelSlice | None: ...
     def get_weights(self) -> Floats: ...
+    def stream_weights(self) -> WeightStream: ...
 
 
 @dataclass(frozen=True)
@@ -100,7 +102,7 @@ class GuardedPredictor:
         false_alarms_per_day: float,
         has_spare_memory: bool = True,
     ) -> None:
-        """Without `has_spare_memory`, no other weights are read while the device trains."""
+        """Without `has_spare_memory`, other weights are streamed while the device trains."""
         self._has_spare_memory = has_spare_memory
         self._config, self._model, self._forecaster = config, model, forecaster
         self._get_telemetry = get_telemetry
@@ -292,12 +294,13 @@ class GuardedPredictor:
             block.release_series()
         return self._forecaster.create_network(self._get_model_slice())
 
-    def _get_model_slice(self) -> ModelSlice | None:
+    def _get_model_slice(self) -> ReadOnlySlice | None:
         model = self._model
-        is_readable = self._has_spare_memory or not model.is_training or bool(model.training_slice)
+        is_streamed = model.is_training and not self._has_spare_memory
         try:
-            if model.is_usable and is_readable:
-                return model.training_slice or (model.get_weights(), model.shell_count)
+            if model.is_usable:
+                read_weights = model.stream_weights if is_streamed else model.get_weights
+                return model.training_slice or (read_weights(), model.shell_count)
         except (OSError, MemoryError) as error:
             self._log_error("the regression", error)
         return None

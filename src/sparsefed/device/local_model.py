@@ -20,6 +20,7 @@ from sparsefed.model.manifest import Manifest
 from sparsefed.model.weights import (
     FlatWeights,
     LatticeIndices,
+    WeightStream,
     compute_weights,
     generate_weight_chunks,
 )
@@ -236,6 +237,12 @@ class LocalModel:
         lattice = self._open_lattice(version, shell_count)
         weights = allocate_weights(len(lattice))
         return compute_weights(self._manifest, lattice, self._initial_weights, out=weights)
+
+    def stream_weights(self, version: int | None = None) -> WeightStream:
+        """Like `get_weights`, without the memory of the array."""
+        version = self.published_version if version is None else version
+        open_lattice = partial(self._open_lattice, version, self.count_shells(version))
+        return WeightStream(self._manifest, open_lattice, self._initial_weights)
 
     @contextmanager
     def track_change(self, weights: NDArray[np.float32], shell_count: int) -> Iterator[None]:

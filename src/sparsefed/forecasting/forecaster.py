@@ -13,14 +13,18 @@ from sparsefed.forecasting.fitted_history import FittedHistory
 from sparsefed.forecasting.network import Network
 from sparsefed.forecasting.quantiles.training import CorrectionBatch, draw_correction_batch
 from sparsefed.forecasting.series import MINIMUM_TRAINING_ROW_COUNT, list_fitted_rows
+from sparsefed.forecasting.streamed_tensors import stream_tensors
 from sparsefed.forecasting.surge.shared_network import SurgeBatch, SurgeNetwork, draw_surge_batches
 from sparsefed.forecasting.training import TrainingStep, draw_steps, train_slice
 from sparsefed.model.layout import unflatten_slice
 from sparsefed.model.manifest import Manifest
+from sparsefed.model.weights import WeightStream
 from sparsefed.telemetry.measurements import Telemetry
 
 ModelSlice = tuple[Floats, int]
 """The flat weights of a slice, and its shell count."""
+ReadOnlySlice = tuple[Floats | WeightStream, int]
+"""It suffices for a forecast. A stream must have one shell."""
 
 ERROR_RATIO_ROW_COUNT = 128
 
@@ -130,11 +134,11 @@ class Forecaster:
             return _compute_ratio(last[1], baseline_index=1)
         return _compute_ratio(self._measure_error_norms((weights, shell_count)), baseline_index=1)
 
-    def create_network(self, model: ModelSlice | None) -> Network | None:
+    def create_network(self, model: ReadOnlySlice | None) -> Network | None:
         return self._create_network(*model) if model else None
 
-    def create_surge_network(self, model: ModelSlice | None) -> SurgeNetwork | None:
-        return SurgeNetwork.from_tensors(unflatten_slice(self._manifest, *model)) if model else None
+    def create_surge_network(self, model: ReadOnlySlice | None) -> SurgeNetwork | None:
+        return SurgeNetwork.from_tensors(self._get_tensors(*model)) if model else None
 
     def _measure_error_norms(self, model: ModelSlice) -> Floats | None:
         if self._ratio_samples is None:
@@ -146,12 +150,14 @@ class Forecaster:
         norms: Floats = np.linalg.norm(errors, axis=1)
         return norms
 
-    def _create_network(self, weights: Floats, shell_count: int) -> Network:
-        return Network(
-            unflatten_slice(self._manifest, weights, shell_count),
-            shell_count,
-            self._config.multipliers,
-        )
+    def _create_network(self, weights: Floats | WeightStream, shell_count: int) -> Network:
+        tensors = self._get_tensors(weights, shell_count)
+        return Network(tensors, shell_count, self._config.multipliers)
+
+    def _get_tensors(self, weights: Floats | WeightStream, shell_count: int) -> dict[str, Floats]:
+        if isinstance(weights, WeightStream):
+            return stream_tensors(self._manifest, weights)
+        return unflatten_slice(self._manifest, weights, shell_count)
 
 
 def _compute_ratio(norms: Floats | None, baseline_index: int) -> float | None:

@@ -2,7 +2,7 @@
 
 import math
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any, Protocol
 
 import numpy as np
@@ -70,6 +70,47 @@ def generate_weight_chunks(
             if initial_weights is None and span.tensor.initial_value:
                 chunk += np.float32(span.tensor.initial_value)
             yield part, chunk
+
+
+class WeightStream:
+    """The result of `compute_weights` as `FlatWeights`, for one thread.
+
+    Parts that are read in order take one pass. An earlier part starts a new one.
+    """
+
+    _part: slice
+    _chunk: NDArray[np.float32]
+
+    def __init__(
+        self,
+        manifest: Manifest,
+        open_lattice: Callable[[], LatticeIndices],
+        initial_weights: FlatWeights | None = None,
+    ) -> None:
+        self._manifest, self._initial_weights = manifest, initial_weights
+        self._open_lattice = open_lattice
+        self._start_pass()
+
+    def __len__(self) -> int:
+        return self._size
+
+    def __getitem__(self, part: slice, /) -> NDArray[np.float32]:
+        if part.start < self._part.start:
+            self._start_pass()
+        weights, start = np.empty(part.stop - part.start, np.float32), part.start
+        while start < part.stop:
+            while self._part.stop <= start:
+                self._part, self._chunk = next(self._chunks)
+            values = self._chunk[start - self._part.start : part.stop - self._part.start]
+            weights[start - part.start :][: len(values)] = values
+            start += len(values)
+        return weights
+
+    def _start_pass(self) -> None:
+        lattice = self._open_lattice()
+        self._size = len(lattice)
+        self._chunks = generate_weight_chunks(self._manifest, lattice, self._initial_weights)
+        self._part, self._chunk = next(self._chunks)
 
 
 def _draw_uniform(generator: np.random.PCG64, count: int, deviation: float) -> NDArray[np.float32]:

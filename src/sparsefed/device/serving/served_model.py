@@ -22,6 +22,7 @@ from sparsefed.device.local_model import LocalModel
 from sparsefed.device.observer import Observer
 from sparsefed.device.state.state_files import load_record, overwrite_record
 from sparsefed.device.state.storage import StateStorage
+from sparsefed.model.weights import WeightStream
 from sparsefed.protocol.serving import ServingAssignment
 
 _FILE_NAME = "serving"
@@ -107,6 +108,10 @@ class ServedModel:
     def get_weights(self) -> NDArray[np.float32]:
         """Return a new array with the flat weights of `shell_count` shells."""
         return self._head.get_weights(self.published_version)
+
+    def stream_weights(self) -> WeightStream:
+        """Like `get_weights`, without the memory of the array."""
+        return self._head.stream_weights(self.published_version)
 
     def receive_assignment(self, assignment: ServingAssignment | None) -> None:
         """Save the assignment of a reply, before any of its parts moves a shell."""
