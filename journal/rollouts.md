@@ -16,6 +16,9 @@ A device needs up to three lattices: the head, the serving version and a candida
 All devices therefore hold the gate's candidate, and a sample can score it without using it. The gate needs no canary step, and a promotion no download.
 The assignment has no number on the wire: each reply has the whole desired state, and the device numbers its own changes.
 
+The split is not cheap for a device that calls once a day. By the planner's estimate at real size, a day's versions cost 1.7 times as much through the serving
+version and the candidate, and a site's smallest budget allows 1.5. Such a device never reached the head again. If its route does not fit, it now keeps only the serving version.
+
 ## State
 
 - The record's digest is in the head. Gateways read no additional key, and one comparison orders a decision with publications and rollbacks.
@@ -47,6 +50,8 @@ Other changes after that run:
 
 ## What remains
 
+- **Few liars decide.** In 10 generated fleets of 600, a candidate with 8% more error was always stopped with 12 devices that reported 0% and the largest weight, and never
+  with 18, which exceed the quantile that limits the weights. A lower quantile changes the statistic for honest fleets, so it needs the false aborts measured again.
 - **A decision covers hours, and a harm can depend on the hour.** After the abort above, the gate promoted a head that had partly recovered: -1.0% from 05:00
   to 08:20, but +1.8% over a day, and +4.4% in the evening. The candidate after an abort is now observed for 16 hours. Only a deterministic test covers that change.
   Scoring the previous day's rows would cover the cycle at once, but the candidate has trained on those.

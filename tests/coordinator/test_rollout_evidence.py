@@ -97,3 +97,17 @@ def test_idle_devices_neither_hide_a_harm_nor_cause_an_abort():
     assert "more error" in describe_harm(evaluate(create_night_pairs(85, 130)))
     evidence = evaluate(create_night_pairs(130, 100))
     assert (describe_harm(evidence), evidence.is_quiet) == (None, True)
+
+
+@pytest.mark.parametrize(
+    "liar_count",
+    [
+        12,
+        pytest.param(18, marks=pytest.mark.xfail(strict=True, reason="they set the weight limit")),
+    ],
+)
+def test_few_devices_that_lie_cannot_hide_a_harm(liar_count):
+    pairs = create_pairs(0, 300, lambda site, tier: 8)
+    report = ServingReport(1, 1, 2**62, error_percent=0, error_level=13)
+    pairs[:liar_count] = [pair._replace(report=report) for pair in pairs[:liar_count]]
+    assert describe_harm(evaluate(pairs))
