@@ -9,8 +9,8 @@ pretrained network, without a version, and log losses pool capacities at the qua
 ## The causes
 
 **Small bins.** That period has 1.5% congested rows, against 7 to 8% before, so the bins from 0.2 to 0.7 have 50 to 90 rows each. If every probability
-were right and the rows were independent, the worst bin would be off by 9 points in the median, and by 17 in one of 20 runs. The earlier claim that
-the intervals exclude chance was **wrong**: it ignored the choice of the worst of ten bins. With seven capacities instead of one, the worst bin of that
+were right and the rows were independent, the worst bin would be off by 9 points in the median, and by 17 in one of 20 runs. So chance explains
+about half of the error; the earlier intervals ignored the choice of the worst of ten bins. With seven capacities instead of one, the worst bin of that
 period is -6 ± 3, not -16. `tools.learning.intervals` now prints the error that chance gives.
 
 **A blurred peak.** Sorted by load instead of probability, an error appears in all three quarters of `wifi`. Its loads stay within a percent for hours,
@@ -74,3 +74,16 @@ probability. The point forecast and the rule for periods are omitted.
 
 **Chosen:** 1.1 and 0.08. A factor of 1 would keep a link wide whose forecast has no skill. The rest of the lead is the price of the rule for the present load and
 of the hold time, which stay: a saturated link never shows a load above its capacity, and a switch disturbs clients.
+
+## Results on the test periods
+
+Through `sparsefed simulate`, with seeds 51 to 53 and [the ensemble](pretraining.md). [Performance](../docs/performance.md#learning) has the other figures.
+
+| | `wifi` | `abilene` | `cesnet` |
+|---|---|---|---|
+| Gain before; now | 7.08, 7.55, 7.40; 7.15, 7.31, 7.65 | 2.72, 2.65; 2.63, 2.61, 2.69 | 0.28, 0.26; 0.26, 0.29, 0.29 |
+| Minutes before; now | 15.3, 16.2, 16.2; 17.1, 18.9, 19.8 | 19.4, 19.6; 20.8, 20.4, 20.2 | 10.3; 10.7, 10.6, 10.8 |
+| Worst bin before; now | 17 to 19; 19 to 21 | 5; 5 | 9 to 10; 8 to 10 |
+
+**The worst bins did not improve**, and all three exceed chance. The blurred peak was a real error, but not theirs. On `wifi`, the bins from 0.1 to 0.4 are all too
+high, as the quieter period explains. On the larger sets the cause is open. The ensemble's gain alone also hardly survives the mix with the guard's forecast.
