@@ -108,7 +108,7 @@ async def test_cached_token_gets_only_the_outage_page_if_the_quorum_returns(node
     await revoke_token(node.metadata, "vera")
     monkeypatch.setattr(node.metadata, "read", fail_read)
     monkeypatch.setattr(Dashboard, "_read_page", read_page)
-    dashboard = Dashboard(context=None, node=node, fleet=None)
+    dashboard = Dashboard(context=None, node=node, fleet=None, impact=None)
     request = make_mocked_request("GET", "/", {"Authorization": "Bearer vera"})
 
     response = await node.authenticator.check_request(request, dashboard.get_page)

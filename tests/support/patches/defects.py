@@ -133,4 +133,4 @@ def disclose_error_ratio():
     def measure_precisely(original, self):
         model = self._model
         ratio = self._trainer.measure_error_ratio(model.get_weights(), model.shell_count)
-        return None if ratio is None else math.floor(100 * ratio), None
+        return None if ratio is None else math.floor(100 * ratio), None, None
