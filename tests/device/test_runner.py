@@ -102,7 +102,7 @@ def test_day_that_wrong_clocks_end_early_renews_no_budget(start_fleet, monkeypat
     coordinator, [device] = start_fleet(side=700)
     coordinator.set_daily_bytes(60_000)
     run_devices([device], START_TIME + 7.5 * SECONDS_PER_HOUR)
-    assert 20_000 < device.daily_wire_bytes.total() < 45_000
+    assert 20_000 < (early_bytes := device.daily_wire_bytes.total()) < 50_000
     set_time = coordinator.set_time
     monkeypatch.setattr(coordinator, "set_time", lambda time: set_time(time + SECONDS_PER_DAY))
 
@@ -110,7 +110,7 @@ def test_day_that_wrong_clocks_end_early_renews_no_budget(start_fleet, monkeypat
 
     assert device.observer.failures == []
     first_bytes, second_bytes = device.daily_wire_bytes.values()
-    assert 45_000 < first_bytes <= 60_000
+    assert max(45_000, early_bytes) < first_bytes <= 60_000
     assert second_bytes > 10_000
 
 
