@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from sparsefed.campaign.operations.credentials import RetiredCredentials
+from sparsefed.campaign.operations.greedy_device import METERED_SITE, SHARED_DAILY_BYTES
 from sparsefed.campaign.operations.schedule import ActionPlan, Disturbance, is_voter
 from sparsefed.campaign.recording.added_model import MODEL_NAME, AddedModelRecorder
 from sparsefed.campaign.recording.deployment import SITE, Deployment, parse_version
@@ -148,7 +149,11 @@ class _Restore(Action):
             self._state.added.start_restored_branch(self._backup)
 
     def list_commands(self) -> Commands:
-        return [["restore", self._backup.path]]
+        # An old machine may have recorded the site's earlier budget, which two models do not fit.
+        options = ["--site-setting", METERED_SITE, "daily-bytes", SHARED_DAILY_BYTES]
+        return [
+            ["restore", self._backup.path, *(options if self._state.added.is_recording else [])]
+        ]
 
     def record_success(self) -> None:
         self._recorder.is_restoring = self._state.added.is_restoring = False

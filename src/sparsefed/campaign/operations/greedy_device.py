@@ -11,8 +11,9 @@ from sparsefed.protocol import framing
 from sparsefed.protocol.credentials import load_credential
 from sparsefed.protocol.messages import CheckIn, ShellProgress
 
-_SITE = "metered"
+METERED_SITE = "metered"
 _DAILY_BYTES = 20_000
+SHARED_DAILY_BYTES = 60_000  # Each model's share of a site's budget must pay for a contact.
 # A download of a model with few versions is charged only about 80 bytes.
 _MAXIMUM_REQUEST_COUNT = _DAILY_BYTES // 40
 
@@ -21,14 +22,16 @@ class GreedyDevice:
     def __init__(self, deployment: Deployment) -> None:
         self.refusal_count = 0
         self._deployment = deployment
-        self._credential = load_credential(deployment.enroll_device("greedy", _SITE, 512))
+        self._credential = load_credential(deployment.enroll_device("greedy", METERED_SITE, 512))
         self._day, self._transfer_number = self._credential.day, 1
         self._received_bytes: Counter[tuple[int, int]] = Counter()
         """By branch and day: a restore returns the ledger to the backup's."""
         self.set_budget(_DAILY_BYTES)
 
     def set_budget(self, daily_bytes: int) -> None:
-        self._deployment.run_command("configure", f"--site={_SITE}", f"--daily-bytes={daily_bytes}")
+        self._deployment.run_command(
+            "configure", f"--site={METERED_SITE}", f"--daily-bytes={daily_bytes}"
+        )
         self._daily_bytes = daily_bytes
 
     def spend_budget(self) -> Iterator[str]:

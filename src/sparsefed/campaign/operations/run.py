@@ -14,7 +14,7 @@ from sparsefed.campaign.operations.actions import (
     list_unrestored_backups,
 )
 from sparsefed.campaign.operations.credentials import RetiredCredentials
-from sparsefed.campaign.operations.greedy_device import GreedyDevice
+from sparsefed.campaign.operations.greedy_device import SHARED_DAILY_BYTES, GreedyDevice
 from sparsefed.campaign.operations.old_machines import MachineFaultInjector
 from sparsefed.campaign.operations.schedule import ActionPlan, Schedule, Step, is_voter
 from sparsefed.campaign.recording.added_model import AddedModelRecorder
@@ -23,7 +23,6 @@ from sparsefed.campaign.recording.probes import TIMEOUT_SECONDS, wait_until_reso
 from sparsefed.cluster.config.cluster_config import load_config
 
 _AGENT_COUNT = 3
-_SHARED_DAILY_BYTES = 60_000  # Each model's share of a site's budget must pay for a contact.
 # An action may need another one first: a removal, for example, needs the added replacement.
 _REPETITION_COUNT = 3
 # A rotation of certificates restarts each of up to 7 nodes 3 times.
@@ -91,7 +90,7 @@ class ScheduleRun:
         while list_unrestored_backups(self._state):
             yield Step([ActionPlan("restore")])
         if self._model_steps:
-            self._greedy_device.set_budget(_SHARED_DAILY_BYTES)
+            self._greedy_device.set_budget(SHARED_DAILY_BYTES)
             yield from self._model_steps
 
     def _run_step(self, step: Step) -> None:
