@@ -71,8 +71,13 @@ def add_model_name_argument(parser: argparse.ArgumentParser) -> None:
     )
 
 
+def add_model_filter_argument(parser: argparse.ArgumentParser) -> None:
+    """Add `--model` to a command that concerns all models without it."""
+    parser.add_argument("--model", metavar="NAME", help="only this model (default: all models)")
+
+
 def connect_operator(arguments: argparse.Namespace) -> OperatorClient:
     if arguments.config is None:
         raise InputError(f"--config or ${_CONFIG_VARIABLE} is required")
     client = create_operator_client(load_config(arguments.config), _RETRY_SECONDS)
-    return client.select_model(getattr(arguments, "model", DEFAULT_MODEL_NAME))
+    return client.select_model(getattr(arguments, "model", None) or DEFAULT_MODEL_NAME)

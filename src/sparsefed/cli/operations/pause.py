@@ -2,19 +2,28 @@
 
 import argparse
 
-from sparsefed.cli.options import add_config_argument, add_model_name_argument, connect_operator
+from sparsefed.cli.options import add_config_argument, add_model_filter_argument, connect_operator
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_config_argument(parser)
-    add_model_name_argument(parser)
+    add_model_filter_argument(parser)
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    with connect_operator(arguments) as client:
-        has_others = client.update_settings(paused=True).models.added
-        models = client.list_models() if has_others else []
+    other_names = change_pause(arguments, is_paused=True)
     print("Training is paused. Acknowledged updates are kept, and devices keep forecasting.")
-    if names := [model.name for model in models if not model.paused]:
-        print(f"Other models still train: {', '.join(names)}. Pause each with --model NAME.")
+    if other_names:
+        print(f"Other models still train: {', '.join(other_names)}.")
     return 0
+
+
+def change_pause(arguments: argparse.Namespace, is_paused: bool) -> list[str]:
+    """Pause or resume `--model`, or all models. Return those that remain in the other state."""
+    with connect_operator(arguments) as client:
+        added_models = client.update_settings(paused=is_paused).models.added
+        if arguments.model:
+            return [model.name for model in client.list_models() if model.paused != is_paused]
+        for model in added_models:
+            client.select_model(model.name).update_settings(paused=is_paused)
+    return []
