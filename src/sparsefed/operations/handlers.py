@@ -142,7 +142,8 @@ class OperatorHandlers:
     async def update_settings(self, request: web.Request) -> web.Response:
         """Answer null if the optional query parameter `revision` is out of date."""
         changes = await read_json_body(request, dict[str, Any])
-        if changes.get("control_share") and "forecaster" not in self._context.manifest.attributes:
+        is_built_in = "forecaster" in self._context.manifest.attributes
+        if changes.get("control_share") and not (is_built_in or self._context.model_id):
             raise InputError("control_share needs the built-in forecaster, which counts the impact")
         async with guard_change(request, self._context.metadata, assign_settings(changes)) as guard:
             control = await change_settings(

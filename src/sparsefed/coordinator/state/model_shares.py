@@ -16,6 +16,7 @@ from sparsefed.protocol.messages import DEFAULT_MODEL_ID
 from sparsefed.protocol.models import DEFAULT_MODEL_NAME
 
 MINIMUM_SHARE = 0.01
+CONTROL_SHARE_MESSAGE = "only the default model has control groups, and so a control_share"
 
 
 def check_model_settings(control: Control, settings: Settings) -> None:
@@ -27,6 +28,8 @@ def check_model_settings(control: Control, settings: Settings) -> None:
             raise InputError("minimum_tier is set when a model is added or replaced")
         if control.model_id and name not in MODEL_SETTING_NAMES:
             raise InputError(f"{name} applies to all models, so its change takes no model's name")
+        if control.model_id and name == "control_share":
+            raise InputError(CONTROL_SHARE_MESSAGE)
         if name == "budget_share" and not (control.model_id and settings.budget_share):
             raise InputError(
                 "only an added model has a budget_share, which must be a number; the default "

@@ -24,6 +24,7 @@ from sparsefed.coordinator.state.control import compare_control
 from sparsefed.coordinator.state.control_parts import split_control
 from sparsefed.coordinator.state.model_contexts import load_context, read_registry
 from sparsefed.coordinator.state.model_shares import (
+    CONTROL_SHARE_MESSAGE,
     check_other_models,
     check_shares,
     describe_misfit,
@@ -166,6 +167,8 @@ def _check_can_add(view: ClusterView, changes: dict[str, Any]) -> None:
         raise InputError("an added model needs a budget_share")
     if names := changes.keys() - set(MODEL_SETTING_NAMES):
         raise InputError(f"{min(names)} applies to all models; change it with 'configure'")
+    if changes.get("control_share") is not None:
+        raise InputError(CONTROL_SHARE_MESSAGE)
     if settings.privacy_epsilon is not None:
         raise InputError(
             "with local differential privacy, a device has one update to give, so the cluster "
