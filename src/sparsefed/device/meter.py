@@ -14,10 +14,11 @@ model's. It withholds from the selected model what the others have not yet spent
 
 import functools
 import math
-from collections.abc import Callable, Iterator, Mapping
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
-from itertools import starmap
+from itertools import combinations
 from pathlib import Path
 
 from sparsefed.device.observer import Observer
@@ -52,6 +53,7 @@ class BudgetExhaustedError(Exception):
 class _Usage:
     uptime: float
     size: int
+    model_id: int = DEFAULT_MODEL_ID
 
     @property
     def expiry(self) -> float:
@@ -88,6 +90,7 @@ class MeterState:
     """Before this uptime, the day cannot have ended. 0 if no reply in this boot has shown that."""
     held: tuple[_Usage, ...] = ()
     added_usages: tuple[_ModelUsage, ...] = ()
+    """The added models' parts of `dated_bytes`. The rest is the default model's."""
 
     @property
     def dated_expiry(self) -> float:
@@ -97,10 +100,16 @@ class MeterState:
         """Return the bytes that also count toward a later day."""
         return sum(usage.size for usage in self.undated + self.held if usage.expiry > uptime)
 
-    def count_added_bytes(self, uptime: float) -> dict[int, int]:
-        """No count exceeds the total, so each falls to about 0 when the day ends."""
-        total_bytes = self.count_spent_bytes(uptime)
-        return {usage.model_id: min(usage.size, total_bytes) for usage in self.added_usages}
+    def split_dated_bytes(self) -> Counter[int]:
+        """Return `dated_bytes` by model ID."""
+        counts = _sum_by_model(self.added_usages)
+        counts[DEFAULT_MODEL_ID] = self.dated_bytes - counts.total()
+        return counts
+
+    def split_spent_bytes(self, uptime: float) -> Counter[int]:
+        """Return `count_spent_bytes` by model ID."""
+        counts = _sum_by_model(u for u in self.undated + self.held if u.expiry > uptime)
+        return counts + self.split_dated_bytes() if uptime < self.dated_expiry else counts
 
     def count_spent_bytes(self, uptime: float) -> int:
         dated_bytes = self.dated_bytes if uptime < self.dated_expiry else 0
@@ -202,9 +211,11 @@ class WireMeter:
         shares = (share for model_id, share in self._shares.items() if model_id != self._model_id)
         return max(int((1 - sum(shares)) * self.daily_bytes), 1)
 
-    def get_withheld_bytes(self) -> int:
-        """Return what is kept for the other models, beyond `get_unavailable_bytes`."""
-        return self._count_withheld_bytes(self._get_uptime())
+    def get_withheld_bytes(self) -> tuple[int, int]:
+        """Return what is kept for the other models, beyond each of `get_unavailable_bytes`."""
+        now, next_state = self._get_uptime(), replace(self._state, dated_bytes=0, added_usages=())
+        size = self._count_withheld_bytes(self._state, now)
+        return size, size if self.is_day_running() else self._count_withheld_bytes(next_state, now)
 
     def get_remaining_seconds(self) -> float:
         """Return an upper bound on the rest of the day, which is infinite if it is unknown."""
@@ -316,36 +327,32 @@ class WireMeter:
             reply.day < self.day
             and day_start < self._state.day_end_uptime - _CLOCK_TOLERANCE_SECONDS
         )
-        dated_bytes = self._state.dated_bytes if reply.day == self.day or overlaps_own_day else 0
         earliest_uptime = day_start - _CLOCK_TOLERANCE_SECONDS
-        dated_bytes += sum(u.size for u in self._state.undated if u.uptime >= earliest_uptime)
+        counts = _sum_by_model(u for u in self._state.undated if u.uptime >= earliest_uptime)
+        if reply.day == self.day or overlaps_own_day:
+            counts += self._state.split_dated_bytes()
         # A reply that proves a loss of state means that this meter may be an old copy. A meter that
         # is known to be lost covers only the days that had begun when the device booted without it.
         is_lost = proves_state_loss(reply) and not has_new_state
         is_spent = earliest_uptime <= 0 if self._state.is_recovering else is_lost
-        dated_bytes = reply.daily_bytes if is_spent else dated_bytes
+        counts = Counter({DEFAULT_MODEL_ID: reply.daily_bytes}) if is_spent else counts
         earliest_end = self._state.earliest_end_uptime
         held = [usage for usage in self._state.held if usage.expiry > now]
         if reply.day > self.day and now < earliest_end:
-            size = self._state.dated_bytes
-            size += sum(u.size for u in self._state.undated if u.uptime < earliest_uptime)
-            held.append(_Usage(earliest_end - _UNDATED_SECONDS, size))
+            sizes = _sum_by_model(u for u in self._state.undated if u.uptime < earliest_uptime)
+            for model_id, size in (sizes + self._state.split_dated_bytes()).items():
+                held.append(_Usage(earliest_end - _UNDATED_SECONDS, size, model_id))
         if reply.day != self.day or not earliest_end:
             earliest_end = day_end - _CLOCK_TOLERANCE_SECONDS if self._is_synchronized else 0.0
-        added_usages = tuple(
-            usage
-            for usage in self._state.added_usages
-            if reply.day == self.day or usage.model_id in self._shares
-        )
         self._state = MeterState(
             reply.day,
             reply.daily_bytes,
             now,
             day_end,
-            dated_bytes,
+            counts.total(),
             earliest_end_uptime=earliest_end,
             held=tuple(held),
-            added_usages=added_usages,
+            added_usages=_list_added_usages(counts),
         )
         if is_spent:
             self.save()  # Before the agent acts on the reply, which removes the proof.
@@ -384,16 +391,14 @@ class WireMeter:
 
     def _add_usage(self, size: int, duration_seconds: float) -> MeterState:
         state, now = self._state, self._get_uptime()
-        if self._model_id or state.added_usages:
-            counts = state.count_added_bytes(now)
-            if self._model_id:
-                counts[self._model_id] = counts.get(self._model_id, 0) + size
-            state = replace(state, added_usages=tuple(starmap(_ModelUsage, counts.items())))
         latest_uptime = now + duration_seconds + _CLOCK_TOLERANCE_SECONDS
         if size == 0 or (self._is_synchronized and latest_uptime < state.day_end_uptime):
+            if self._model_id:
+                counts = _sum_by_model([*state.added_usages, _ModelUsage(self._model_id, size)])
+                state = replace(state, added_usages=_list_added_usages(counts))
             return replace(state, uptime=now, dated_bytes=state.dated_bytes + size)
         undated = [usage for usage in state.undated if usage.expiry > now]
-        undated.append(_Usage(now, size))
+        undated.append(_Usage(now, size, self._model_id))
         if len(undated) > _MAXIMUM_UNDATED_COUNT:
             _merge_closest_usages(undated)
         return replace(state, uptime=now, undated=tuple(undated))
@@ -406,18 +411,16 @@ class WireMeter:
         if self._is_recovery_due(uptime):
             grant_count = math.floor(uptime / self._get_grant_seconds())
             held_bytes = max(held_bytes - grant_count * _RECOVERY_EXCHANGE_BYTES, 0)
-        held_bytes += self._separate_bytes + self._count_withheld_bytes(uptime)
+        held_bytes += self._separate_bytes + self._count_withheld_bytes(self._state, uptime)
         return self.daily_bytes - held_bytes - self._state.count_spent_bytes(uptime)
 
-    def _count_withheld_bytes(self, uptime: float) -> int:
+    def _count_withheld_bytes(self, state: MeterState, uptime: float) -> int:
         if not self._shares or self._is_recovery_due(uptime):
             return 0
-        counts = self._state.count_added_bytes(uptime)
-        total_bytes = self._state.count_spent_bytes(uptime)
-        counts[DEFAULT_MODEL_ID] = max(total_bytes - sum(counts.values()), 0)
+        counts = state.split_spent_bytes(uptime)
         usable_bytes = self.daily_bytes - compute_recovery_bytes(self.daily_bytes)
         return sum(
-            max(int(share * usable_bytes) - counts.get(model_id, 0), 0)
+            max(int(share * usable_bytes) - counts[model_id], 0)
             for model_id, share in self._shares.items()
             if model_id != self._model_id
         )
@@ -452,8 +455,24 @@ def proves_state_loss(reply: Reply) -> bool:
     return reply.verdict is Verdict.SUPERSEDED or reply.reason is Reason.STALE_TRANSFER
 
 
+def _sum_by_model(usages: Iterable[_Usage | _ModelUsage]) -> Counter[int]:
+    counts = Counter[int]()
+    for usage in usages:
+        counts[usage.model_id] += usage.size
+    return counts
+
+
+def _list_added_usages(counts: Counter[int]) -> tuple[_ModelUsage, ...]:
+    return tuple(_ModelUsage(model_id, size) for model_id, size in counts.items() if model_id)
+
+
 def _merge_closest_usages(usages: list[_Usage]) -> None:
-    """Move the bytes of one usage to its successor, so that they expire later, never sooner."""
-    index = min(range(len(usages) - 1), key=lambda i: usages[i + 1].uptime - usages[i].uptime)
-    earlier, later = usages[index : index + 2]
-    usages[index : index + 2] = [_Usage(later.uptime, earlier.size + later.size)]
+    """Move the bytes of one usage to a later one, so that they expire later, never sooner."""
+
+    def measure_distance(indices: tuple[int, int]) -> tuple[bool, float]:
+        earlier, later = (usages[index] for index in indices)
+        return earlier.model_id != later.model_id, later.uptime - earlier.uptime
+
+    first, second = min(combinations(range(len(usages)), 2), key=measure_distance)
+    usages[second] = replace(usages[second], size=usages[first].size + usages[second].size)
+    del usages[first]

@@ -230,9 +230,10 @@ class Runner:
         upload_seconds = _MINIMUM_UPLOAD_SECONDS + 2 * upload_bytes * self._seconds_per_byte
         self._transport.commit_bytes()
         yield self._host.get_uptime()
-        timer = TrainingTimer(self._host, self._deadline, upload_seconds)
+        must_stop = self._peers.must_stop_training
+        timer = TrainingTimer(self._host, self._deadline, upload_seconds, must_stop)
         assignment = self._fit_assignment(reply.assignment)
-        if not timer.has_time() or not assignment.nonzero_count or self._peers.must_stop_training():
+        if not timer.has_time() or not assignment.nonzero_count or must_stop():
             return False
         if self._privacy.randomizes_updates:
             if assignment != reply.assignment:
@@ -247,11 +248,7 @@ class Runner:
             yield now + seconds
             return True
         reply = dataclasses.replace(reply, assignment=assignment)
-
-        def should_continue() -> bool:
-            return timer.should_continue() and not self._peers.must_stop_training()
-
-        self._agent.train(self._trainer, reply, should_continue)
+        self._agent.train(self._trainer, reply, timer.should_continue)
         yield self._host.get_uptime()
         return True
 
@@ -288,12 +285,14 @@ class Runner:
         # The coordinator plans for the overhead of a direct connection over IPv4.
         overhead_bytes = tunnel_bytes + self._transport.count_overhead_bytes()
         spent_bytes, carried_bytes = self.meter.get_unavailable_bytes(overhead_bytes)
+        withheld_bytes, carried_withheld = self.meter.get_withheld_bytes()
         message = dataclasses.replace(
             message,
             spent_bytes=spent_bytes,
             carried_bytes=carried_bytes,
             is_day_running=self.meter.is_day_running(),
-            withheld_bytes=self.meter.get_withheld_bytes(),
+            withheld_bytes=withheld_bytes,
+            carried_withheld_bytes=None if carried_withheld == withheld_bytes else carried_withheld,
         )
         reply, response = self._exchange_message(message, b"")
         try:

@@ -183,13 +183,16 @@ class CheckIn:
     is_allowance_spent: bool = False
     """With that privacy: the device may draw no sample, and has none to send again."""
     model_checksum: int = 0
-    """For the default model: `compute_model_checksum` of the last `Reply.models` that is saved."""
+    """For the default model: `compute_model_checksum` of the last `Reply.models` that is saved.
+    For an added one: `compute_name_checksum`, because a restore can reassign `model_id`."""
     withheld_bytes: int = 0
     """Wire bytes, beyond `spent_bytes`, that the meter keeps for the device's other models."""
     impact_counts: tuple[ImpactCounts, ...] = ()
     """With an `impact_group`: the finished days, until a reply arrives."""
     loss: float | None = None
     """Of an own model's active version on the device's data, to two significant digits."""
+    carried_withheld_bytes: int | None = None
+    """Takes the role of `withheld_bytes` whenever `carried_bytes` applies. None: they are equal."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -30,6 +30,7 @@ ALLOWED_FIELDS = (
     "serving_version",
     "model_checksum",
     "withheld_bytes",
+    "carried_withheld_bytes",
     "shares_nothing",
     "epsilon_thousandths",
     "is_allowance_spent",

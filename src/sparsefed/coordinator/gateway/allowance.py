@@ -13,7 +13,7 @@ from sparsefed.budget.costs import (
 from sparsefed.coordinator.devices.ledger_counts import get_dated_bytes
 from sparsefed.coordinator.devices.records import DeviceRecord
 from sparsefed.coordinator.gateway.decision import RequestContext
-from sparsefed.coordinator.gateway.ledger import get_spent_bytes
+from sparsefed.coordinator.gateway.ledger import get_spent_bytes, get_withheld_bytes
 from sparsefed.coordinator.gateway.shares import compute_charge_limit
 from sparsefed.protocol.messages import CheckIn
 from sparsefed.protocol.slack import (
@@ -38,7 +38,8 @@ def compute_wire_limit(
     The limit assumes full segments and no slack. A device fits its update to what it has left.
     """
     plan = context.view.control.plan
-    spent_bytes = get_spent_bytes(record.ledger, check_in) + check_in.withheld_bytes
+    spent_bytes = get_spent_bytes(record.ledger, check_in)
+    spent_bytes += get_withheld_bytes(record.ledger, check_in)
     wire_bytes = plan.daily_bytes - spent_bytes - plan.contact_overhead_bytes
     return math.floor((wire_bytes - reserve) / PAYLOAD_EXPANSION)
 

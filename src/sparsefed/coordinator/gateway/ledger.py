@@ -56,8 +56,18 @@ def is_expired(record: DeviceRecord, transfer_number: int) -> bool:
 
 def get_spent_bytes(ledger: Ledger, check_in: CheckIn) -> int:
     """Return the wire meter's count for the ledger's day."""
-    has_day_ended = check_in.day < ledger.day and not check_in.is_day_running
-    return check_in.carried_bytes if has_day_ended else check_in.spent_bytes
+    return check_in.carried_bytes if _has_day_ended(ledger, check_in) else check_in.spent_bytes
+
+
+def get_withheld_bytes(ledger: Ledger, check_in: CheckIn) -> int:
+    """Return what the wire meter keeps for the other models on the ledger's day."""
+    if _has_day_ended(ledger, check_in) and check_in.carried_withheld_bytes is not None:
+        return check_in.carried_withheld_bytes
+    return check_in.withheld_bytes
+
+
+def _has_day_ended(ledger: Ledger, check_in: CheckIn) -> bool:
+    return check_in.day < ledger.day and not check_in.is_day_running
 
 
 def record_meter(record: DeviceRecord, check_in: CheckIn, view: ClusterView) -> Ledger:

@@ -78,16 +78,19 @@ class _TrainerThread:
         self._calls.put(partial(_set_result, result, function))
         try:
             while not result.done():
-                with suppress(queue.Empty):
-                    callbacks.get(timeout=_POLL_SECONDS)()
-                    continue
-                self._peers.poll()
+                try:
+                    callback = callbacks.get(timeout=_POLL_SECONDS)
+                except queue.Empty:
+                    callback = self._peers.poll
+                callback()
+                if result.done():
+                    break
                 if deadline is None and self._peers.must_stop_training():
                     deadline = self._host.get_uptime() + TIMEOUT_SECONDS
                 if deadline is not None and self._host.get_uptime() > deadline:
                     raise TrainerTimeoutError(
-                        f"the trainer {self._name} has neither returned nor called "
-                        "should_continue, and the default model's contact is late"
+                        f"the trainer {self._name} has not returned, and the default model's "
+                        f"contact has been late for {TIMEOUT_SECONDS:g} s"
                     )
         finally:
             self._is_abandoned = True
