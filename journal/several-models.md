@@ -20,8 +20,8 @@ so an added model's scan of 10,000,000 devices would take minutes. That size was
 ## The shares
 
 The ledger sees only payloads, and a failing model wastes wire bytes, so the guarantee has to be in the meter. It counts each added
-model's bytes, with its reservations, so a crash loop is counted too. A count is clamped to the meter's total, which ends it with the day
-without a second copy of the rules for undated bytes.
+model's bytes, with its reservations, so a crash loop is counted too. At first, a count was clamped to the meter's total, to end it with the day
+without the rules for undated bytes. That was wrong after a reboot: see below.
 
 A share is lent only when its model has no further contact that day. Lending by a model's past use would break the guarantee on the day of a rollback.
 The price is that each share leaves the slack of the whole budget: a failing model with 30% of 200,000 bytes stopped at 45,000.
@@ -35,6 +35,19 @@ Two defects were found by reading, after the tests had passed:
 
 - A restore can bring back a model whose state the devices have deleted. Its stale transfer number looked like a restored meter, which stops all models for the day.
 - OpenWrt's list of kept files matched `state/models`, so an added model's telemetry would have left the device in a backup.
+
+A later review found these, each with real agents. `tests/models/test_model_isolation.py` has the cases.
+
+| Trigger | Effect | Change |
+|---|---|---|
+| `pause` without `--model` | Added models went on acknowledging updates, which a move of the cluster lost | `pause` and `resume` concern all models |
+| A damaged list of models | It read as empty, so the device deleted every added model's residual and rows | The list has two copies, and a lost one deletes nothing |
+| A restore, and then `add-model` | The ID was issued again. The new model got the old one's state, and updates of its trainer | The name is in the state directory's name and in each check-in |
+| A restart after a removed model was restored | Only memory had marked its state as new, so the day counted as spent | The list has that mark |
+| A night without power | The check-in withheld the shares of the day before, so one download exceeded its share | A second field has the next day's value |
+| The same | Clamping each count to the total gave the default model's 21,591 undated bytes to the added one | Each usage has its model ID |
+| A trainer that keeps calling `should_continue`, or waits in it on a busy device | The default model's contact was hours late | Both loops check the deadline |
+| A new enrollment at the same location | The added model's rows were deleted | They follow the default model's rules |
 
 ## Measurements
 

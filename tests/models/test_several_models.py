@@ -3,7 +3,6 @@
 import shutil
 import threading
 from contextlib import ExitStack
-from functools import partial
 
 import numpy as np
 import pytest
@@ -19,12 +18,6 @@ from tests.support.devices.model_fleet import HOURLY, DriftTrainer, ModelFleet, 
 from tests.support.polling import wait_until
 
 pytestmark = pytest.mark.integration
-
-
-@pytest.fixture
-def create_fleet(tmp_path):
-    with ExitStack() as stack:
-        yield partial(ModelFleet, stack, tmp_path)
 
 
 def list_added_blobs(fleet):
@@ -135,6 +128,7 @@ def test_invalid_changes_name_their_cause(create_fleet):
             "--daily-bytes",
             10**6,
         ),
+        "has control groups": ("configure", "--model", "second", "--control-share", 0.1),
         "only an added model": ("configure", "--budget-share", 0.3),
         "does not pay": ("configure", "--daily-bytes", 12_000),
     }
@@ -193,7 +187,7 @@ def run_two_days_with_reboots(stack, directory, daily_bytes, added_share):
     for _ in range(45):
         fleet.run_hours(1)
         # Without its backoff, the model retries as often as a device in a crash loop does.
-        (device.directory / "state" / "models" / "1" / "schedule").unlink(missing_ok=True)
+        (device.directory / "state" / "models" / "1-second" / "schedule").unlink(missing_ok=True)
         device.reboot()
     return fleet, device.daily_bytes
 
@@ -260,7 +254,7 @@ def test_pretrained_model_needs_its_files_and_a_move_deletes_its_rows(create_fle
     fleet.run_hours(5)
     assert_has_cluster_weights(fleet, device, "second")
 
-    (rows_path := device.directory / "state" / "models" / "1" / "history").touch()
+    (rows_path := device.directory / "state" / "models" / "1-second" / "history").touch()
     options = "--device", "ap-0", "--site", "elsewhere", "--tier", 512
     device.shut_down()
     fleet.read_output("enroll", *options, "--output-directory", device.directory)

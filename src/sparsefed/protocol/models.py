@@ -21,6 +21,11 @@ class AnnouncedModel:
     """Its guaranteed share of the budget, in units of 1 / `SHARE_RESOLUTION`."""
 
 
+def compute_name_checksum(name: str) -> int:
+    """Return `CheckIn.model_checksum` for the added model `name`."""
+    return zlib.crc32(name.encode())
+
+
 def compute_model_checksum(models: Sequence[AnnouncedModel]) -> int:
     """Return 0 for no models, so that a check-in of a fleet with one model omits the field."""
     return zlib.crc32(b"".join(map(encode_record, models))) or int(bool(models))

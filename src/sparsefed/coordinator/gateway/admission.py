@@ -38,7 +38,7 @@ from sparsefed.coordinator.gateway.pacing import Pacer
 from sparsefed.coordinator.gateway.privacy import keep_erased
 from sparsefed.coordinator.gateway.publication_wait import PublicationWait
 from sparsefed.coordinator.gateway.quarantine import log_transition
-from sparsefed.coordinator.gateway.shares import drop_removed_models
+from sparsefed.coordinator.gateway.shares import check_model_name, drop_removed_models
 from sparsefed.coordinator.gateway.verdicts import decide_upload
 from sparsefed.coordinator.state.cluster_secrets import SECRETS_QUERY
 from sparsefed.coordinator.state.context import CoordinatorContext
@@ -419,6 +419,8 @@ class _BatchReader:
             record = drop_removed_models(record, view.control.models)
         if record.enrollment.tier < (view.control.settings.minimum_tier or 0):
             raise DecodeError("the model is not for the tier of this device")
+        if record.model_id and isinstance(request.message, CheckIn):
+            check_model_name(view.control.models, request.message)
         record = ledger.advance_day(record, view.clock.day)
         if (request_time := request.clock.find_time(view)) is None:
             raise RetryLaterError("the leader has not confirmed this node's time")

@@ -9,7 +9,9 @@ from sparsefed.coordinator.devices.records import DeviceRecord
 from sparsefed.coordinator.fleet.registry import ModelRegistry
 from sparsefed.coordinator.gateway.decision import RequestContext
 from sparsefed.coordinator.state.cluster_time import get_day_start
-from sparsefed.protocol.messages import DEFAULT_MODEL_ID
+from sparsefed.protocol.binary import DecodeError
+from sparsefed.protocol.messages import DEFAULT_MODEL_ID, CheckIn
+from sparsefed.protocol.models import compute_name_checksum
 
 
 def compute_charge_limit(context: RequestContext, record: DeviceRecord) -> int:
@@ -42,6 +44,13 @@ def _has_contact_today(context: RequestContext, record: DeviceRecord, model_id: 
     if progress.due_time >= context.day_end and progress.selected_version is None:
         return False
     return model_id == DEFAULT_MODEL_ID or progress.due_time >= get_day_start(context.view.clock)
+
+
+def check_model_name(registry: ModelRegistry, check_in: CheckIn) -> None:
+    """Raise DecodeError if the device means a model that had this ID before a restore."""
+    model = registry.find_by_id(check_in.model_id)
+    if model and check_in.model_checksum not in (0, compute_name_checksum(model.name)):
+        raise DecodeError(f"model_id {model.model_id} now belongs to the model {model.name!r}")
 
 
 def drop_removed_models(record: DeviceRecord, registry: ModelRegistry) -> DeviceRecord:

@@ -22,12 +22,7 @@ from sparsefed.device.state.budget import BUDGET_FILE_NAME
 from sparsefed.device.state.epochs import EpochStore
 from sparsefed.device.state.origin import ORIGIN_FILE_NAME
 from sparsefed.device.state.state_files import check_format, load_record, write_state
-from sparsefed.device.state.storage import (
-    DirectoryStorage,
-    MemoryStorage,
-    StateStorage,
-    delete_state_directory,
-)
+from sparsefed.device.state.storage import DirectoryStorage, MemoryStorage, StateStorage
 from sparsefed.errors import InputError
 from sparsefed.protocol import credentials
 from sparsefed.protocol.messages import MOVE_TAG_BYTES, IssuedCredential, Reply, compute_digest
@@ -119,7 +114,8 @@ def update_owner(storage: DirectoryStorage, reply: Reply, observer: Observer) ->
         return False
     owner = dataclasses.replace(stored, unit_id=reply.unit_id or stored.unit_id)
     if reply.move_tag not in (b"", owner.location_tag):
-        has_rows = not _TELEMETRY_FILE_NAMES.isdisjoint(storage.list_names())
+        storages = storage, *_list_added_storages(storage)
+        has_rows = any(_TELEMETRY_FILE_NAMES.intersection(item.list_names()) for item in storages)
         owner = dataclasses.replace(owner, move_tag=reply.move_tag, has_foreign_rows=has_rows)
     if owner != stored:
         write_state(storage, _OWNER_FILE_NAME, owner)
@@ -182,7 +178,7 @@ def discard_foreign_state(
     if not is_same_unit:
         names = stored_names - _KEPT_FILE_NAMES - _TELEMETRY_FILE_NAMES
         causes = dict.fromkeys(sorted(names), "it belongs to an earlier enrollment")
-    if stored.has_foreign_rows or not is_same_location:
+    if has_foreign_rows := stored.has_foreign_rows or not is_same_location:
         names = stored_names & _TELEMETRY_FILE_NAMES
         causes |= dict.fromkeys(sorted(names), "it was measured at another location")
     for name in causes:
@@ -190,8 +186,12 @@ def discard_foreign_state(
     for name, cause in causes.items():
         observer.record_state_loss(name, cause)
         storage.delete(name)
-    if not is_same_unit or stored.has_foreign_rows or not is_same_location:
-        _discard_added_state(storage, has_foreign_rows_only=is_same_unit)
+    for added in _list_added_storages(storage):
+        for name in added.list_names():
+            # A temporary file can hold rows too.
+            is_telemetry = name in _TELEMETRY_FILE_NAMES or name.endswith(".tmp")
+            if has_foreign_rows if is_telemetry else not is_same_unit:
+                added.delete(name)
     if is_in_use and causes:  # The next agent deletes what this one's host still writes.
         raise EnrollmentChanged("the state was of an earlier enrollment; restart the agent")
     if successor and not is_same_unit:
@@ -201,13 +201,9 @@ def discard_foreign_state(
     write_state(storage, _OWNER_FILE_NAME, owner)
 
 
-def _discard_added_state(storage: DirectoryStorage, has_foreign_rows_only: bool) -> None:
-    for directory in (storage.directory / credentials.MODELS_DIRECTORY_NAME).glob("*"):
-        if has_foreign_rows_only:
-            for name in _TELEMETRY_FILE_NAMES:
-                DirectoryStorage(directory).delete(name)
-        else:
-            delete_state_directory(directory)
+def _list_added_storages(storage: DirectoryStorage) -> list[DirectoryStorage]:
+    paths = (storage.directory / credentials.MODELS_DIRECTORY_NAME).glob("*")
+    return [DirectoryStorage(path) for path in paths if path.is_dir()]
 
 
 def _is_same_enrollment(

@@ -97,8 +97,14 @@ class IdleProgram(Host):
         return None
 
 
-def get_state_directory(enrollment_directory: Path, model_id: int) -> Path:
-    return enrollment_directory / STATE_DIRECTORY_NAME / MODELS_DIRECTORY_NAME / str(model_id)
+def get_state_directory(enrollment_directory: Path, model: AnnouncedModel) -> Path:
+    """It has the name too, because a restored cluster can give the ID to another model."""
+    name = f"{model.model_id}-{model.name}"
+    return enrollment_directory / STATE_DIRECTORY_NAME / MODELS_DIRECTORY_NAME / name
+
+
+def list_state_directories(enrollment_directory: Path) -> list[Path]:
+    return list((enrollment_directory / STATE_DIRECTORY_NAME / MODELS_DIRECTORY_NAME).glob("*"))
 
 
 @contextmanager
@@ -113,7 +119,7 @@ def open_added_agent(
             weights_path = directory / INITIAL_WEIGHTS_FILE_NAME
             weights = stack.enter_context(open_initial_weights(weights_path, manifest))
         digest = compute_model_digest(manifest, weights)
-        storage = DirectoryStorage(get_state_directory(enrollment_directory, model.model_id))
+        storage = DirectoryStorage(get_state_directory(enrollment_directory, model))
         storage.directory.parent.mkdir(mode=0o700, exist_ok=True)
         sync_parent_directory(storage.directory.parent)
         if received_manifest := finish_installation(storage, observer, digest):

@@ -9,7 +9,7 @@ is late. An error of an added model stops only that model. Every poll reaches al
 forecasts continue whichever model is training or waiting for the network.
 
 The default model's replies announce the others. The list is saved, so they forecast after a reboot
-without a network. A model that has left the list is deleted.
+without a network. A model that has left the list is deleted, but none because the list is lost.
 """
 
 import dataclasses
@@ -32,19 +32,27 @@ from sparsefed.device.models.added_model import (
     IdleProgram,
     ModelProvider,
     get_state_directory,
+    list_state_directories,
 )
 from sparsefed.device.models.peers import Peers
 from sparsefed.device.runner import Runner, generate_steps
-from sparsefed.device.state.state_files import load_record, write_state
+from sparsefed.device.state.state_files import load_record, overwrite_record
 from sparsefed.device.state.storage import delete_state_directory
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.messages import DEFAULT_MODEL_ID, CheckIn, Reply
-from sparsefed.protocol.models import SHARE_RESOLUTION, AnnouncedModel, compute_model_checksum
+from sparsefed.protocol.models import (
+    SHARE_RESOLUTION,
+    AnnouncedModel,
+    compute_model_checksum,
+    compute_name_checksum,
+)
 
 _FILE_NAME = "added-models"
 # Two replies name the same time with an error of up to their round trips.
 _SAME_TIME_SECONDS = 0.1
 _RETRY_SECONDS = 60.0
+# Any value but that of the cluster's list makes the reply repeat the list.
+_LOST_LIST_CHECKSUM = 1
 
 _logger = logging.getLogger(__name__)
 
@@ -52,6 +60,9 @@ _logger = logging.getLogger(__name__)
 @dataclass(frozen=True, slots=True)
 class _ModelList:
     models: tuple[AnnouncedModel, ...] = ()
+    new_ids: tuple[int, ...] = ()
+    """Not yet in step with the device's record in the cluster. A restore can bring back a model
+    whose state the device has deleted."""
 
 
 @dataclass(slots=True)
@@ -83,14 +94,12 @@ class ModelGroup(Peers):
         self._host = host
         self._directory = enrollment_directory
         self._provider = provider
-        self._announced: tuple[AnnouncedModel, ...] | None = None
+        self._list = _ModelList()
+        self._is_list_loaded = self._is_list_lost = False
         self._update_uptime = -math.inf
         """When the open models must next be compared with the announced ones."""
         self._default = self._current = _Task(None)
         self._added: dict[int, _Task] = {}
-        self._new_ids: set[int] = set()
-        """Announced to this process, and not yet in step with the device's record. A restore can
-        bring back a model whose state the device has deleted."""
         self._failed_actions: set[tuple[str, str]] = set()
         self._start_task(self._default, host, create_runner)
 
@@ -127,22 +136,28 @@ class ModelGroup(Peers):
             self._close_model(model_id)
 
     def add_fields(self, check_in: CheckIn) -> CheckIn:
-        if check_in.model_id or not self._announced:
-            return check_in
-        return dataclasses.replace(check_in, model_checksum=compute_model_checksum(self._announced))
+        if model := self._current.model:
+            checksum = compute_name_checksum(model.announcement.name)
+        elif self._is_list_lost:
+            checksum = _LOST_LIST_CHECKSUM
+        else:
+            checksum = compute_model_checksum(self._list.models)
+        return dataclasses.replace(check_in, model_checksum=checksum) if checksum else check_in
 
     def receive_reply(self, reply: Reply) -> None:
-        if reply.identity is None and not proves_state_loss(reply):
-            self._new_ids.discard(reply.model_id)
+        models, new_ids = self._list.models, self._list.new_ids
         if reply.models is not None and not reply.model_id:
-            known_ids = {model.model_id for model in self._announced or ()}
-            self._new_ids |= {model.model_id for model in reply.models} - known_ids
+            known = {(item.model_id, item.name) for item in models if item.model_id not in new_ids}
+            new_ids = tuple(m.model_id for m in reply.models if (m.model_id, m.name) not in known)
             with suppress(OSError):  # The next reply then repeats the list.
-                write_state(self._agent.storage, _FILE_NAME, _ModelList(reply.models))
-                self._announced, self._update_uptime = reply.models, -math.inf
+                self._save_list(_ModelList(reply.models, new_ids))
+                self._update_uptime = -math.inf
+        elif reply.model_id in new_ids and reply.identity is None and not proves_state_loss(reply):
+            with suppress(OSError):
+                self._save_list(_ModelList(models, tuple(set(new_ids) - {reply.model_id})))
 
     def has_new_state(self) -> bool:
-        return self._current.model_id in self._new_ids
+        return self._current.model_id in self._list.new_ids
 
     def needs_connection(self) -> bool:
         due_uptime = self._host.get_uptime() + _SAME_TIME_SECONDS
@@ -157,6 +172,10 @@ class ModelGroup(Peers):
         if self._current is default or default.runner is None:
             return False
         return self._host.get_uptime() > max(default.runner.latest_contact, default.resume_uptime)
+
+    def _save_list(self, model_list: _ModelList) -> None:
+        overwrite_record(self._agent.storage, _FILE_NAME, model_list)
+        self._list, self._is_list_loaded, self._is_list_lost = model_list, True, False
 
     def _list_running_models(self) -> list[AddedModel]:
         return [task.model for task in self._added.values() if task.model and task.model.is_running]
@@ -192,10 +211,10 @@ class ModelGroup(Peers):
 
     def _compute_claims(self, default_runner: Runner) -> dict[int, float]:
         """Return each model's share, or 0 if it cannot use that before the day ends."""
-        if not self._announced:
+        if not (models := self._list.models):
             return {}
         day_end = self._host.get_uptime() + default_runner.meter.get_remaining_seconds()
-        shares = {item.model_id: item.share_units / SHARE_RESOLUTION for item in self._announced}
+        shares = {item.model_id: item.share_units / SHARE_RESOLUTION for item in models}
         claims = dict.fromkeys(shares, 0.0)
         shares[DEFAULT_MODEL_ID] = 1 - sum(shares.values())
         for task in self._default, *self._added.values():
@@ -211,14 +230,15 @@ class ModelGroup(Peers):
         try:
             # This first deletes the state of another enrollment, with its list.
             self._agent.load_state()
-            if self._announced is None:
+            if not self._is_list_loaded:
                 observer = self._agent.observer
                 stored = load_record(self._agent.storage, _FILE_NAME, _ModelList, observer)
-                self._announced = (stored or _ModelList()).models
+                self._is_list_lost = stored is None and bool(list_state_directories(directory))
+                self._list, self._is_list_loaded = stored or _ModelList(), True
         except Exception:  # The default model's runner reports it.
             self._update_uptime = now + _RETRY_SECONDS
             return
-        expected = {model.model_id: model for model in self._announced}
+        expected = {model.model_id: model for model in self._list.models}
         for model_id, task in list(self._added.items()):
             assert task.model is not None
             is_same = (
@@ -226,7 +246,8 @@ class ModelGroup(Peers):
             )
             if not is_same or now >= task.model.reopen_uptime:
                 self._close_model(model_id)
-        self._delete_other_state(directory, set(map(str, expected)))
+        if not self._is_list_lost:
+            self._delete_other_state(directory)
         for model in expected.values():
             if model.model_id not in self._added:
                 self._open_model(directory, model)
@@ -234,12 +255,12 @@ class ModelGroup(Peers):
             assert task.model is not None
             self._update_uptime = min(self._update_uptime, task.model.reopen_uptime)
 
-    def _delete_other_state(self, directory: Path, names: set[str]) -> None:
+    def _delete_other_state(self, directory: Path) -> None:
+        expected_paths = {get_state_directory(directory, model) for model in self._list.models}
         with suppress(OSError):  # The next start repeats it.
-            for path in get_state_directory(directory, 0).parent.iterdir():
-                if path.name not in names:
-                    _logger.info("the cluster has removed the model with the ID %s", path.name)
-                    delete_state_directory(path)
+            for path in set(list_state_directories(directory)) - expected_paths:
+                _logger.info("the cluster has removed the model %s", path.name.partition("-")[2])
+                delete_state_directory(path)
 
     def _open_model(self, directory: Path, announcement: AnnouncedModel) -> None:
         provider, credential = self._provider, self._agent.credential
