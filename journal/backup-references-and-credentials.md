@@ -59,3 +59,38 @@ That is the cost of never trusting its files.
 A backup and a directory from before the same certificate rotation cannot know of it. Letting devices fall
 back to the authority in their image would undo the rotation. So `restore` says who is locked out, and
 `status` asks for a new copy after each rotation.
+
+## Rules and constants in 0.4.0
+
+With the current configuration directory, all rotations stay in force, and no overlap is
+extended. A directory that is older than the backup's rotations is refused; if only its token is outdated, run
+`rotate operator-token` and repeat.
+
+If an overlap is open, `restore` says so. A device that still has its old secret and no key is
+then refused until you run `rotate cluster-secret --overlap-only --overlap-days DAYS`. Its agent retries 15 to 30 minutes
+after a refusal, or later after many.
+
+Revocations stay in force too. Every node and each command that revokes save them in `revocations/` of the configuration
+directory, and `restore` uses those of all nodes, its own and the backup's. One from after the backup applies to the device
+with the same factory key, or with the same ID if a key is missing. `enroll`, `provision` and the API skip their rows, and register a unit
+that the backup lacks as revoked, so that `replace-device` finds it. `revoke` in a restored cluster also applies to every unit
+that an earlier backup has under that ID, and so does `replace-device` with a key that this backup lacks.
+
+`restore --revoke ID` and `--revoke-inventory CSV` revoke further devices, also in every backup from before that restore. A unit that was
+provisioned after the backup needs its whole row, with `factory_key`. A device that you name without a key may have got one after the
+backup, so from then on only `replace-device` gives that ID a key.
+
+Limits:
+
+- With an agent or a gateway before 0.3.1, restoring an earlier backup and then a later one can apply one update per
+  device twice, if its acknowledgement was lost.
+- While its overlap lasts, a secret that was exchanged after the backup can be exchanged once more, until the device checks in with
+  the new one. That takes one of its keys, unless the backup has none and you have run `--overlap-only`
+  since. For a device without a factory key, the old cluster secret is enough. The renewal key that a copy has registered is not: nodes
+  save such an exchange with the revocations, up to 256 per gateway process (then they log `contested_exchange_not_recorded`).
+- A backup of 0.2.0 records neither the operator token nor the overlaps.
+- If old data directories are copied back to all stopped nodes, gateways log `device_is_ahead_of_restored_data`. Devices
+  refuse directories from before a restore (`identity_mismatch`) until `backup` and `restore` start a new epoch.
+
+On a file system without `O_TMPFILE`, such as NFS, a killed backup leaves `.sparsefed-*.tmp`. A backup to that directory at least
+an hour later deletes it. On any file system, a command that is killed just as it replaces an older file can leave one too.

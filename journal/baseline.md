@@ -52,3 +52,33 @@ hours, as it had in one earlier run.
 Per device, fitted on all rows before the test period. Inputs: the last 12 rows of every feature and of the target,
 log-scaled and standardized, and the sine and cosine of the time of day. The penalty is the best of 1, 10, 100 and
 1,000 on the last quarter of those rows. Like the model, it forecasts no negative value until the target has had one.
+
+## Rules and constants in 0.4.0
+
+The quality figures of `report.json`:
+
+| Key | Definition |
+|---|---|
+| `gain` | `1 - log_rmse / baselines.regression.log_rmse`, on the same devices: 0.09 is a 9% lower error. Both errors, and the regression's fit, use `target / gain_scale`. |
+| `gain_scale` | `target_scale`, or else the power of 1,000 nearest to a typical device's own scale. The gain is thus the same in bit/s and Mbit/s, unlike `log_rmse`. |
+| `worse_device_count` | Devices whose error, as in `gain`, is over 5% higher than that of their reference regression. |
+| `log_rmse` | RMSE of `log1p(target)`, pooled over the rows of all devices, for the model that each device holds. |
+| `onset_log_rmse` | The same, only at surge onsets. `surge_margin` replaces the default margin. |
+| `tiers`, `worst_sites` | The same figures by tier, and for the tenth of sites with the highest `log_rmse`. |
+| `baselines.regression` | The reference regression (`forecaster_format` 1), fitted in `gain_scale` on each device's rows up to each origin. It never changes. |
+| `baselines.alone` | The same agent without any version. The fleet's benefit is the gain above this. |
+| `baselines.persistence`, `baselines.seasonal_naive` | The target at the origin; and one day earlier, where that exists. |
+| `baselines.ridge` | A ridge regression per device on the last 12 log-scaled rows of every column, with the target in `gain_scale`, and the time of day. Its penalty (1 to 1,000) is chosen on the last quarter of the training rows. |
+| `surges.onset_recall`, `surges.false_alarms_per_day` | As in monitoring, for the final models. |
+| `surges.median_lead_seconds` | From a correct flag until the target first exceeds the onset threshold. |
+| `surges.upper_forecast_coverage` | The share of nonzero targets at or below `upper_forecast`. |
+| `surges_alone` | The figures of `surges` for the same agent without any version. |
+| `surges.baselines` | The recall of a threshold on persistence and on ridge at the flag's false-alarm rate. Each gets the best of three rules, chosen on the test period: a multiple of the margin, of the onset threshold, or of a local threshold that had `false_alarms_per_day` before the test period. |
+
+The policies of `congestion`:
+
+| Key | Ranks by |
+|---|---|
+| `fleet`, `alone` | `congestion_probability`, with the final model and without a version. An own model ranks by its forecast divided by the capacity |
+| `reactive` | The best of 16 rules on the load divided by the capacity, chosen on the test rows: its maximum over 1, 2, 3 or 6 rows, or its exponential mean at one of six rates, with or without a limit of 1.5. `reactive_rule` names it |
+| `never` | Nothing is wide |

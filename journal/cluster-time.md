@@ -56,3 +56,30 @@ reports its early seals.
 
 A simulated clock jump passes each node's error to the same function as real readings. It does not shift
 the wall clock of the processes; `tests/cluster/test_wall_clocks.py` does that.
+
+## Rules and constants in 0.4.0
+
+Rounds, deadlines and stored times, also those in `/v1/versions` and `/v1/devices/records`, use **cluster time**. It
+follows the machines' uptimes and never jumps. It equals UTC unless a majority of the nodes' wall clocks has been wrong,
+or was unreachable just after a reboot of all machines: it then stays behind by that downtime. The majority decides only where midnight is, and the times in `status`, the dashboard and replies. It is a majority of
+all nodes, except those without a vote that the leader has not reached for 10 minutes. A node answers
+devices with 503 if no leader has confirmed the time for 60 s.
+
+### When clocks are wrong
+
+A budget day lasts at least 24 hours of cluster time, within a minute, so wrong clocks cannot end it early. A day that
+starts at another time than the majority's midnight is extended to the next one, up to 48 hours. The leader logs each
+step as `wall_clocks_jumped`.
+
+After all machines have rebooted, only wall clocks can tell the downtime. It counts as far as a majority of all nodes
+confirms it. If no majority shows that the machines were off for 30 s or more, the clocks may have missed the downtime.
+A majority's step forward then counts as downtime too, and can end that one day early. That stops when a day starts at
+midnight, or when a majority has an hour of uptime and agrees on a time that is not behind the cluster's.
+
+| Fault | Schedules | Budget days |
+|---|---|---|
+| A minority is wrong; or a majority jumps, and is corrected within 24 hours | Unchanged | Unchanged, within a minute |
+| A majority steps forward by up to 15 minutes | Unchanged | Each ends a minute earlier, until they end at midnight |
+| A majority jumps for longer, and again when it is corrected | Unchanged | One long day, on one budget. Then days start at its midnight |
+| All machines reboot, with a majority of clocks ahead | Every device is due | The error counts as downtime: at most one early renewal, and then one at each of their midnights until a day after they are corrected. A step back on a day that began in the downtime extends that day to a midnight. If that step is wrong, it can cost one budget |
+| All machines reboot, with clocks that are behind, or without a majority of the nodes | Continue where they stopped | Once a majority confirms the downtime and has an hour of uptime, a midnight within it ends the day; after over 24 hours, the next midnight may do so instead. Later days end at midnight |

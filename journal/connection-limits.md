@@ -37,3 +37,10 @@ version records its recipe. Only the preset and the downlink depend on the manif
 ## Not covered
 
 etcd's two ports have etcd's own limits. Slow uploads that fill the buffer are [evicted](bugs/slow-uploads-block-others.md).
+
+## Rules and constants in 0.4.0
+
+The operator port:
+
+The port closes a connection after a handshake of 30 s or 75 idle seconds. It keeps the 2,048 most recently used
+connections with a valid token, and as many without one, each within 25% of the limit on open files.

@@ -52,3 +52,41 @@ leader logged 75 failed steps during the rotation. The load was not separated fr
 
 Exchanges are not batched. 4,000 ran at 342 a second, with 12 ms of the nodes' CPU each. A million
 devices in one day need 12 a second.
+
+## Rules and constants in 0.4.0
+
+Within the overlap, a device exchanges its old secret once. If it comes later, or second to a copy of its secret, it
+gets 401 and uses its factory key, which also invalidates the copy's secret.
+
+`sparsefed_retired_secrets` counts the devices that have yet to exchange theirs, booted or not. Without a factory key, a
+late device needs `rotate cluster-secret --overlap-only --overlap-days 7`, and one that came second needs `revoke` and
+`enroll --replace-revoked`. A device's first contact with the secret of a repeated `enroll` counts as its exchange.
+
+A rotation shortens earlier overlaps to its own. `--overlap-only` resets the last overlap, and each earlier one that was
+still open at the rotation after it. With `--all-secrets` it resets all, also for devices with a factory key. A leaked
+secret then works again for each device that has yet to exchange its own.
+
+The node's files can derive every old device secret, so the exchange also needs a key. An agent of 0.3.1 or later draws a
+renewal key, and registers its digest at its first check-in.
+
+| The device has | It gets its new secret |
+|---|---|
+| A registered renewal key | With that key, during the overlap. If it has lost the file, with its factory key or after `--overlap-only --all-secrets` |
+| Only a factory key | With that key, after one 401, which counts as `expired_secret` |
+| Neither | From a repeated `enroll`. Or with its old secret alone, after an explicit `--overlap-days` or `rotate cluster-secret --overlap-only`. The node's files can then take it over, so erase them first |
+
+After a restore, every exchange of an earlier secret likewise needs the device's key.
+For a device without a factory key, a renewal key that it registered after the backup counts too, unless a node was removed since.
+A device with neither key needs a repeated `enroll`, or `rotate cluster-secret --overlap-only`, which also admits a copy of its secret.
+
+- `sparsefed rotate certificates` needs every node, and restarts each three times. That takes minutes for a million
+  devices, with no node to spare. Afterwards, copy `operator_authority.pem` to Prometheus and other operators. A repeat
+  never keeps the keys of an interrupted command: if nodes use them already, it finishes that rotation and runs another.
+
+A token's holder needs only `cluster.toml` and `operator_authority.pem`. A revocation is immediate. A node without a
+quorum cannot verify a token, and refuses the API. The tokens that it read last, if any, get only what `/readyz` tells anyone:
+the dashboard shows the node's reason, and `/metrics` has only `sparsefed_metadata_up` and `sparsefed_ready`.
+
+Repeating step 3 is safe. For a device from `sparsefed enroll`, it only adds the factory key. It skips revoked devices
+and keys, and refuses a key that contradicts a registered one. The key in the row of a device that was revoked without one
+counts as revoked from then on.

@@ -178,3 +178,11 @@ day's budget. So the agent retries, and sends nothing meanwhile.
 With ten columns and a file that is replaced at each row, six runs had a `VmHWM` of 62.8 to 64.9 MB. Parsing later files in batches of 8 kB instead of 64 kB gave
 61.3 to 64.0 in 14 runs. With the agent pinned to one core, 14 runs had 63.6 to 64.6. The kernel's per-CPU counters probably omit more pages the more cores a process
 has used, so the pinned figures are the better ones, and the limit of 64 MB is not met. Not importing `bz2` and `lzma`, which `shutil` loads, would save 0.45 MB.
+
+## Rules and constants in 0.4.0
+
+The residual is exact, so the writes depend on how many weights a change moves. A model of 180,000 parameters or more appends each
+change, compressed, and rewrites its residual when that log reaches 12 MB or 4 bytes per parameter. A smaller model, or a change
+of dense noise, writes 1 to 4 bytes per parameter at each contact. Performance has figures.
+
+To stay within 64 MB, the smallest tier fits to at most `40,320 / max(columns + 3, 5)` rows. An unfinished download is saved every 256 KiB.

@@ -58,3 +58,30 @@ etcd's own commits took about 80 s in the first 150, and it changed its leader a
 After the first fault the replayed load was late and a round aborted. The leader then planned for the 31,955 devices that
 it had seen, with rounds of 606 s, while the load kept its schedule of 20 s. Later faults are therefore not comparable. In that
 state check-ins took up to 63 s after a voter was wiped, and the nodes declared themselves slow in turn. [takeover.md](takeover.md) continues from here.
+
+## Rules and constants in 0.4.0
+
+The agent's failover:
+
+Each device has a first choice among equivalent addresses, and among the IP addresses of a name. After
+a failure it tries another at once, also its own choice. It returns to its first choice after as long as that has been
+failing, from 20 s up to a day. From the third failure in a row on, it waits before each retry. A restarted agent continues with the next
+address, and with the timeout that its failures have reached.
+
+A refusal by an isolated node postpones the backoff for 8 retries, also past the update's deadline. They start
+at once while an address is left, and then after 1 to 2 s, or after `Retry-After`. An attempt that cost over 0.25% of the
+daily budget gets no such retry. A long loss of the quorum thus costs 12 attempts in its first round, or under 30 kB.
+
+A connection has failed when no byte has arrived or been acknowledged for the longest of these times,
+but at most 30 s:
+
+| Time | Reason |
+|---|---|
+| 1.2 s; 5 s behind a proxy. It quadruples at each timeout, except a first one with another address left, and halves with each connection without an error | A running gateway sends an interim response after 0.7 s, and whenever the request's age has doubled |
+| 3 × (RTT + 4 × its deviation), from the kernel | A distant or congested link |
+| 1.5 × the age of the request | A long transfer is not abandoned for a short stall |
+
+With four or more addresses, the handshake of the second attempt gets 0.5 s instead of 1.2 s.
+
+A payload of 8 KiB or more is sent only once the gateway has asked for it, so a node that has failed during the
+training does not cost the device that upload.

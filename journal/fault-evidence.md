@@ -106,3 +106,25 @@ the old level, so more rows are onsets; a real rise does the same.
 
 A removed day earns alarm budget and spends none. With later changes to the threshold, the counter on `wifi` gave
 1.19 in a replay with batches of 48. Half the budget for missing rows gave 1.15, which was not worth a rule.
+
+## Rules and constants in 0.4.0
+
+| Name | Condition | Effect |
+|---|---|---|
+| `spike` | A negative value in a column that has few, an integer's limit, or values 3,000,000 times all others | Removed |
+| `unit_change` | For 18 hours, a column's values have all jumped by a factor above 100,000 | Earlier rows are converted to the newest unit, from a factor of 250 on. A temporary change is removed |
+| `counter` | A column rises like a cumulative counter, and no option lists it | Removed once it has ended. Until then, training stops |
+| `stuck` | A column holds one value above its idle level for hours, and no rate limit explains it | Removed once it has ended. Until then, such a target stops training |
+| `zeros` | A column is zero for 3 hours while the others show a load | Removed once it has ended |
+| `gap` | No values for 3 hours | None |
+| `wrong_dates` | The clock steps back, or dates are before 2000 or differ from the coordinator's clock by over 15 hours | Rows dated after the newest one are not used. Training stops while the newest row is in the future or before 2000 |
+| `stale` | No new target for 30 minutes and 6 intervals. A file that is empty or that old at the start is reported at once | Training stops after that timeout |
+| `invalid_file` | A read error, a missing column, invalid lines, another interval or series, or a target that is never positive | Valid values are still forecast. Training stops for a read error, a missing column, a shorter interval or a second series |
+| `other_interval` | Its row interval differs from the fleet's median by a factor above 1.4, so it has another horizon. The median omits devices that are quarantined, have an ambiguous file or have missed 16 contacts. The coordinator sets this name; the device does not log it | The device gets versions, but does not train |
+| `output` | A forecast cannot be computed or written | The other output and training continue |
+| `hook` | The program that sets the width failed or timed out | It is retried. Training continues |
+| `busy` | The busy signal was set at the last check-in; it is not logged | The device gets versions, but does not train |
+
+The rules apply to every column, and forecasts are in the unit of the newest rows. A large value alone is no fault, though a
+rare episode 20 times above all other rows weighs less in the fits. What the rows cannot distinguish from traffic is traffic: a
+factor of 8, constant rates (a shaper or a camera), or zeros in all columns (a closure).

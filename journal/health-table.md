@@ -100,3 +100,46 @@ A fleet of fewer than 5 devices never gets advice on its model. Its figures say 
 | is not healthy | No metadata quorum or leader; fewer devices than the quorum; rounds that fail because of the devices; a stalled merge; zero updates; a model that is worse than the regressions, or that the fleet cannot train |
 | needs attention | A pause; rounds that wait for paused sites, budgets or the rest of the fleet; no version for 6 hours (30 with training hours) without a known cause; a node that is down, under 5 GB of disk or over 10 s off; over 30% of the devices silent or unable to train, over 2% in quarantine, or none seen; a model worse than persistence; a backup that is outdated, 26 hours old, or missing after a day; devices without any rows; a budget that pays for no contact |
 | is healthy | None of those. Training hours, a new model, devices that collect rows, outages of sites and smaller counts of devices are notices |
+
+## Rules and constants in 0.4.0
+
+`status` starts with one of three headlines, and lists each cause with its advice (`health` and `findings` in `--json`).
+Training **is not healthy** if rounds cannot succeed, every update of the last 8 versions was zero, or the model is worse than
+the devices' regressions. It **needs attention** if it is paused or waiting, a node or many devices have a problem, or a
+backup is due. Otherwise it **is healthy**, also during a site's outage, and while new devices collect rows.
+A cause is named only if the records show it, and advice on the model needs enough evidence.
+
+The **error ratio** is the model's recent error divided by that of persistence: the interquartile mean of the active
+devices' latest reports since the last rollback, each rounded to 0.05 and capped at 2. The
+**gain** compares the last 7 days' forecasts with the devices' own regressions, so it takes days
+to react.
+
+Totals come from a scan of all devices: they are current up to 1,000 devices, and otherwise at most 10 s old on a node that
+is not overloaded. `--device` is always current. Beyond 65,536 devices, the quality history, the model's alert and the surge threshold use a fixed
+sample of at most that many. Beyond 2,000 sites, `--json`, the metrics and the dashboard's list have the 2,000 that need attention most,
+and those with settings. `--sites`, `--site` and a search cover all.
+
+| State | Meaning |
+|---|---|
+| `active` | It checks in on schedule. Its diagnosis (`activity` in `--json`) says whether it trains, or why not |
+| `busy` | Its busy signal was set at its last contact. It still gets new versions |
+| `behind` | It checks in, but has another model, or could not afford the current version. Totals in `--json` have it as `behind_count`, beside `states` |
+| `silent` | More than two rounds past its check-in, or four if it was busy: it is off, cut off, refused, or stopped by its wire meter |
+| `never_seen` | No authenticated check-in yet |
+| `quarantined`, `revoked` | See quarantine and revocation |
+
+A site has an **outage** if none of its devices checks in, and spent budgets, lost state or an outage of the cluster explain less
+than half of that.
+
+Until a device confirms a download, `--json` has it as `sent_version`. The fleet's version lag counts such a download of up to two periods' versions, unless an update is to follow.
+A revoked record whose ID has been enrolled again is not counted.
+
+A device's metered bytes are those of its last contact, without its reserve. They
+err high after lost packets, by up to 100 kB for each timeout, and by about 200 kB
+for each power loss during a transfer. A budget is *spent* if the rest
+pays for no contact. A device is *over budget* only if its charged bytes exceed the budget, as on the day on which you
+lower it. Its *budget use* is the larger of the two counts, as a share of the budget now in force, and can exceed 100%.
+
+An *overrun* is a metered count above every budget that the device had on that day. It needs attention, and
+`?condition=overrun` of the dashboard lists the devices. A meter above the budget permits no contact, so
+an overrun usually shows on the day of the device's next contact, until that UTC day ends.

@@ -20,3 +20,10 @@ every 0.1 s, and end when that answers. Nothing reads the first socket meanwhile
 The meter has one reservation, which a commit replaces. Charging the first connection's worst case in advance would cost about 100 kB for each hedge.
 Instead that amount is a separate reservation, saved before the second connection opens. The loser is charged like a timeout: up to 16 kB, nearly all
 for retransmissions that seldom come. That is why hedges need a budget of 1 MB, and get 2% of it. Simulated devices do not hedge, because their bytes must not depend on the host's speed.
+
+## Rules and constants in 0.4.0
+
+An agent with at least 1 MB a day, several addresses and no proxy opens a second connection to another gateway if a handshake, or the request for
+its payload, has been silent for 0.3 s and twice its last handshake. It keeps the connection that answers first, and sends the payload once.
+Its meter first reserves all that the other connection can still cost. A hedge is charged up to 16 kB, and hedges get 2% of the budget.
+None starts after a failed attempt, or with under about 0.5 MB left.

@@ -117,3 +117,27 @@ The first version raised the smallest tier's peak with ten columns from 62.6 to 
 block, and chunks of 64 rows changed nothing. A trace of the resident size at each function's return showed the causes: the weights
 were built beside a series, and a due calibration held its inputs through a training. With both fixed, and at most 8,064 cells in the
 series for cold starts, format 4 takes 63.1 MB.
+
+## Rules and constants in 0.4.0
+
+The guard is refitted every 12 rows and after each version, except during training, and `upper_forecast`
+and the surge classifier at least every 256 rows. The regression needs about 20 rows and no version. A restart repeats every fit.
+
+When a forecast is late:
+
+One can wait for a training step, a write of the residual, or a connection attempt
+(5 seconds and a name lookup). With a slice of over 500,000 weights, refits follow it in short steps, and that of `upper_forecast`
+only while the device is not busy. Until the first, `upper_forecast` uses the errors of persistence.
+
+The output field `training`:
+
+| Field | Meaning |
+|---|---|
+| `training` | The row arrived during local training, so the weights include the steps so far. That needs the head to serve. Otherwise, a 128 MB device whose slice has over 500,000 weights forecasts without a version until its training ends |
+
+In the simulator:
+
+The outputs equal an agent's, also after its restart, with two exceptions. With a slice of over 500,000 weights, an agent
+calibrates after the row at which that is due. And in a faulty file, the simulator can miss a correction that the
+agent withdraws within 12 rows. `evaluation.refit`, `--refit` and `--no-refit` have no effect.
+Each evaluated device holds 2 to 4 MB of inputs for a week of test rows, and a shard queues up to 128 MiB of weights.

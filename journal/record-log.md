@@ -71,3 +71,17 @@ violation, and one without each of its six rules.
 - A process that is paused while it holds the table's lock stops its node until the supervisor restarts it. Other nodes serve.
 - A node that rebuilds its table while it runs stays ready, and answers 503.
 - A checkpoint lists the outcomes of one model's segments. A second model must add its own.
+
+## Rules and constants in 0.4.0
+
+- The metadata orders **batches** of record writes, and each node applies them to its own **device table**. A write takes effect
+  only if the record has the revision that it expects, so all nodes compute the same outcome. No node owns a device.
+- A gateway applies the log before it decides, and replies only once its table shows the outcome.
+- A segment can therefore hold an update that has lost against a copy or a refusal. Every reader filters segments by the outcomes,
+  and a second node confirms those before a publication.
+- An operator's change first **claims** its devices, so that it takes effect as a whole, together with its other keys.
+- A table is a cache. One that is missing, damaged, too old or of another history is rebuilt from the last **table checkpoint**
+  and the log, and its node answers 503 meanwhile. It also does so while a batch is unreadable.
+- A table is files of fixed slots, which a node's processes share and never sync. Each record starts with a **summary row**,
+  from which a scan computes the fleet's totals, and the table its index of IDs and factory keys, without decoding records.
+- The leader writes a table checkpoint after 1,024 to 25,000 batches, by the fleet's size, and trims the log up to the previous one.

@@ -58,3 +58,25 @@ Peak RSS with 16,250,000 parameters and a file of 60 days and 10 columns that is
   exports: one whose first line equals a stored row, and one whose clock steps back after its first line.
 - SIGTERM raises `SystemExit` at any instruction, which could separate rows from their checkpoint before the final commit.
   It is deferred until a poll has ended.
+
+## Rules and constants in 0.4.0
+
+JSON samples:
+
+| Subject | Contract |
+|---|---|
+| Order | `boot_id` changes at each boot, and `uptime_seconds` increases within one. A repeated or earlier sample is skipped |
+| Rows | They start at multiples of `--interval-seconds` (default 300, at least 1), and are dated by their start. A row is finished by its last sample, as the last two gaps predict it. A later one counts toward the next row |
+| Values | A row has the mean of its samples. An absent or `null` value is missing. One of `--counter-columns` gives its increase per interval, which is missing after a reboot, a decrease or a gap of 1.5 intervals, so use 64-bit counters |
+| Time | The uptime plus an offset. The offset follows `timestamp` (Unix seconds) from the year 2000 on, and again after each step of over 2 s. A step changes only later rows. With an unset clock, a boot continues from the previous one's last sample |
+
+A CSV file:
+
+| Subject | Contract |
+|---|---|
+| The first file | `FILE.1` and `FILE` are read as by `check-telemetry`, up to 50,000 lines. At the start, only their last row is forecast, and a missing column or option ends the agent |
+| Format | The interval, the date order and the formats of numbers are settled once, and stored; the interval after 12 gaps. Lines that contradict them, or belong to a second series, are an `invalid_file` whose log line names the option. A new SSID or host name continues the series |
+| Appended lines | Each is a row with its written time, unless it is a copy of the previous line. A backward step is `wrong_dates`, and loses no row. With `--interval-seconds`, each line joins the nearest grid row, and gives a forecast from that row's mean so far |
+| Counters | As in a whole file, but without later rows as evidence. The first decrease after a start is a reset, never a wrap |
+| A replaced or rewritten file | It adds only the rows that are dated after the newest one. That applies if it starts with several lines (over 12 if it was seen empty, or at a start) or, without a reboot, with a copy of a stored row |
+| Local times | If an outage ends within the repeated hour of daylight saving time, the file's modification time decides the pass. Prefer UTC offsets |

@@ -200,3 +200,22 @@ only a tenth to two thirds of the devices that wake in a window train.
 Of 1,508 s, the suite took 1,152, the lowest versions' tests 113, and installations and lint the rest. The downloads now run together, packages are compiled on all cores, and lint and the lowest versions
 run beside the suite. Tests of over a minute start first, from `tests/durations.json`. A guess that was wrong: Numba is no fixed cost of a test's cluster, because small models use no kernel.
 A node's 1.5 s are imports. More than 16 workers were not tried, because a test that fails under load costs more than the minutes.
+
+## Rules and constants in 0.4.0
+
+The simulated clock moves in windows, which end at each round's deadline, at each whole hour, and in the middle of a
+round whose cohort may be wholly online. A shard runs every device step that is due in the window; transfers and training advance each
+device's own time. The next window starts when all shards have finished and the leader has published.
+Results therefore do not depend on the host's speed. They can differ slightly between runs, because TLS
+signatures and TCP acknowledgements change the wire bytes, which decide the last contacts of a device that has nearly
+spent its budget.
+
+A fault spans at most half of the simulated time until the next one; then the clock waits for its end.
+If the last fault has not recovered at `days`, the fleet continues until it has, but the final quality
+is still that at `days`. The campaign draws such faults at random.
+
+By default, each core gets a shard with at least 12 devices or 2,000,000 parameters in all. A child process of each shard scores
+the built-in forecaster while the rounds continue.
+
+- A window starts up to 2,048 contacts at once, or 8 for each shard if that is more. If they saturate the nodes' links, requests wait or
+  are repeated, which costs real time.

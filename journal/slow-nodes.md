@@ -58,3 +58,45 @@ After these changes, at a tenth of the size and 20 replayed contacts/s on one ma
 the lease holder: check-in p99 1.7 s for a delay and 1.9 s for a pause. That round still had only 48% and
 77% of its updates. Every device of the tool is in every round, so those that come before the late seal
 have already contributed. The next round had 94%.
+
+## Rules and constants in 0.4.0
+
+While devices are active, each node measures its disk and its links to the voters four times a second,
+and otherwise every 10 s. It is slow if a majority of the voters, without itself, is ready and:
+
+| Measurement | Threshold | Compared with that majority |
+|---|---|---|
+| Round trip to the nearest quorum | For 0.75 s, above 150 ms and 3 times the node's shortest ever, which counts up to 0.4 s | 3 times as long |
+| Write and `fdatasync` | Above 150 ms for 1.5 s; etcd's leadership moves after 0.75 s | 3 times as long |
+| Retransmitted TCP segments | Above 0.2%, and 4% of the probes to the nearest quorum stall | A higher share, and over twice the stalls |
+
+A node's own traffic can fill its link. The link counts as **saturated** for 5 s after it had a high latency while it
+carried over 1 Mbit/s and at least 70% of its recent peak at a normal latency, in either direction. Such a node
+is not part of the majority above, and its link makes it slow only if it exceeded the thresholds for 15 of the last 20 s,
+not counting the time in which it may still be copying a blob of over 32 MiB at 2 MB/s.
+For 60 s after its own or a voter's link was saturated, a node waits 12 s longer for the metadata, 20 s longer for a blob, and 15 s for the
+lease. Requests then get slower instead of status 503, and the log has `links_saturated`.
+
+A slow node closes its device port, resets its device connections, and gives up etcd's leadership, and
+after 8 s the coordinator's lease. It still votes and stores blobs. `/readyz` and `status` give the cause, and the log has
+`node_is_slow`. It serves again after 5 s without the symptom (up to 80 s after relapses), or
+as soon as the others are no longer a ready majority.
+
+A node is **isolated** once neither a quorum of the voters nor any etcd member has answered for 0.7 s
+(1.2 s while it writes a checkpoint, and up to 2 s while its link still carries 70% of its peak). Until one does, its requests get status 503 with `Retry-After: 0`,
+those in progress too. A node needs about 2 s to reconnect, so a partition that moves every few seconds causes repeated short outages.
+
+A node that reaches too few blob ports to store an update, in three attempts of up to 3 s, refuses requests in the
+same way. It is unready and gives up the lease, even if etcd works.
+
+A voter that returns as a learner compares all its keys with two other voters before it votes. A fault of another node only
+interrupts that comparison. It starts again if the learner's etcd restarts or gets a new database file. With three voters,
+such a fault is an outage until the learner votes.
+
+If every quorum has needed a disk above 150 ms for 3 s, the log has `quorum_needs_slow_disk`. For the next
+80 s, metadata requests may take 12 s longer, the lease lasts 30 s, no node becomes slow, etcd is compacted only
+hourly, and gateways collect writes for as long as a commit takes, up to 4% of a round.
+
+Load or distance that affects all nodes makes none slow. A node that has always been more than 150 ms from the others
+serves devices, and gives up only etcd's leadership. With an empty disk, it learns its earlier round trips from the voters. Only a node with a new name or
+host takes a delay at its start for its distance, until the delay ends.

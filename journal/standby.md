@@ -81,3 +81,16 @@ The second row shed 2.8% of its contacts, against at most 0.3% in the first. Tha
 A lower `election_timeout_seconds` was not tried, because a stall of the disk or the host would then change the leader.
 
 The standby now starts its merge after two thirds of its timeout. By the delays above, that should publish a real-size version about 0.3 s earlier. It was not measured.
+
+## Rules and constants in 0.4.0
+
+The leader names a standby in its lease. That node holds the master weights too, and as much memory. It applies each version, for a large
+one from the leader's sum. If a seal or a publication takes 0.3 s longer than 1.5 times its usual delay, the standby,
+which starts to merge a little earlier, does it without the lease and logs `version_overdue`. Aborts and rollbacks wait for a leader. A simulated clock waits for the leader, and has no standby.
+
+The lease is renewed every second. The standby takes it after 3 s without a renewal, and other nodes after 3.6 s. That time grows with the recent gaps between renewals,
+with the contender's own latency, and on saturated links or slow disks. Time without a quorum does not count.
+
+The lease only avoids duplicated work. Every state change is a compare-and-swap, so two leaders or a paused gateway
+cannot give a wrong result. A leader whose step fails throughout 10 renewals logs `leader_makes_no_progress` and releases
+the lease.

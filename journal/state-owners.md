@@ -92,3 +92,23 @@ is the response of `PATCH /v1/settings`, so the field's type would have changed 
 - `operations.backup` names keys, because the file is a copy of stored entries. The record log must replace its device part.
 - The keys of the membership, the credentials and the change log are in `state/records.py`, and their modules use them directly.
 - The ledger infers a lost meter as before, because agents of 0.3.1 do not report it.
+
+## Rules and constants in 0.4.0
+
+Three stores own the keys of the training state. `import-linter` keeps them from all other modules, except those that copy
+or convert stored entries.
+
+| Store | Holds | Written by |
+|---|---|---|
+| `coordinator/fleet` | Settings and sites | The operator |
+| | Clock and lease | The leader |
+| `coordinator/devices` | Device counts | Enrollments |
+| | The record log | Gateways and the operator; the leader trims it |
+| `coordinator/models` | For each model: head, versions, checkpoint, and the leader's observations | The leader; the operator requests rollbacks and replacements |
+| | Tags, pins and the rollout, with the head, which has their digest | The leader and the operator |
+| | Segments | Gateways |
+| | The plan | Whoever changes the settings, the counts or the observations, in the same transaction |
+
+Keys, blob names and messages have a model
+ID, which the first model, `default`, omits. The settings list the others, so nothing commits for a removed one. The keys of the membership, the credentials and the operator's change log
+belong to `cluster` and `operations`.

@@ -81,3 +81,12 @@ for `sparsefed cluster recover`.
 | A configuration directory is old | The node updates it, unless its certificates are revoked |
 | A disk is full | Writes go to the other nodes until there is space |
 | etcd reaches its quota | The voters are unready while they free space |
+
+## Rules and constants in 0.4.0
+
+On SIGTERM a node fails `/readyz` for `drain_seconds`, finishes its requests and exits. Restart one node at a time, and
+run `sparsefed cluster wait` after each. Allow 90 s before SIGKILL: a voter reads etcd's log as it stops, which takes seconds
+in a cluster that has been idle for a week. After 50 s it stops without a stop record.
+
+Beyond the tolerated losses, the cluster stops if a voter or a running non-voter knows of
+newer data. Otherwise it looks like a cluster that stopped earlier, or like a new one.

@@ -129,3 +129,48 @@ and no option can tell the two apart in one file. A wrap now also needs a rate a
 reset gets a value within their range. On the 311 files, as counters with a mean of 3e8 per row, that changes little: 76,833
 instead of 76,981 of 98,220 wraps are recovered, and 303 instead of 341 of 4,502 resets are read as wraps. A second counter, such
 as the uptime, decides, and `check-telemetry` says so.
+
+## Rules and constants in 0.4.0
+
+| Part | Accepted |
+|---|---|
+| Text | UTF-8, with or without a byte-order mark. Comma, semicolon, tab or `\|` as the delimiter. Quoted cells. |
+| Header | Below a title of up to 100 lines. Letter case and punctuation are ignored: `Downlink (Mbps)` is `downlink_mbps`. |
+| Skipped rows | Empty rows, comments that start with `# `, and repeated headers. |
+| Timestamp column | `timestamp`, `datetime`, `unix_time`, `epoch`, `ts`, `time` or `date`, or `date` and `time` together; otherwise a first column without a name, unless it holds row numbers. |
+| Timestamps | ISO 8601; Unix time in s, ms, µs or ns; `20260105080000`, `2026/01/05 08:00`, `05.01.2026 08:00`, `1/5/26 8:00 AM`, `Mon, 05 Jan 2026 08:00:00 GMT`. Offsets may differ between rows. A range, such as `08:00-08:05`, is read as its start. |
+| Numbers | A decimal point or comma, the same throughout. Thousands separators, signs and exponents. No units. |
+| Missing values | An empty cell, `NA`, `N/A`, `#N/A`, `NaN`, `null`, `nil`, `none`, `undefined`, `unknown`, `no data` or `-`; a missing row. |
+| Other columns and rows | Text columns, a row of units and a `Total` row are ignored. A later header applies to the rows below it, also behind `# `, unless it only annotates the current one. |
+| Order | Any. A repeated row counts once. Different values for one timestamp are an error. |
+| Jitter | Each row moves to the nearest point of a regular grid. Rows that share a point are averaged. |
+| Wrong dates | The last row, or the first of a file that is newest first, has the right clock. Runs that contradict it, rows beyond a gap of over a year, and a few early rows with the firmware's date are ignored, with a note. More than a quarter of the file is an error. |
+
+| Option | Set it when |
+|---|---|
+| `timestamp_column` | The column has another name. |
+| `timestamp_format` | Timestamps are numbers with several readings. It is `unix_seconds`, `unix_milliseconds`, `unix_microseconds`, `unix_nanoseconds`, `spreadsheet_days` (since 1899-12-30), or a pattern without separators, such as `%Y%m%d%H`, `%d%m%Y` or `%Y%j`. |
+| `time_zone` | Timestamps are local and have no offset; the default is `UTC`. An IANA name resolves the hour that the end of daylight saving time repeats. A file that lies wholly in that hour needs a fixed offset, such as `Etc/GMT-1` for UTC+1. |
+| `date_order` | The dates fit several of `day_first`, `month_first` and `year_first`. Rows that continue through midnight decide the order, and so do dates that are invalid in the others. |
+| `decimal_separator` | Every separator is followed by three digits, as in `1,234`. Only a point in a file delimited by commas needs no option. |
+| `interval_seconds` | The rows are irregular, too frequent, come in groups or keep a second interval for 12 gaps, or a fleet's files differ. All rows are averaged on this grid. |
+| `row_filter` | The file holds several series. `--row-filter interface=wlan0` selects one. A column separates series if one of its values has a row between two consecutive rows of another, or if it has several values and a name such as `device_id`, `interface`, `radio` or `ssid`. An agent follows a changed SSID or host name from its second line on. Up to 8 columns are checked. |
+| `state_columns` | Such a column describes a single series. |
+| `counter_columns` | A column is a cumulative counter. |
+| `negated_columns` | A load is written as negative numbers. A target that is never positive has no surges, and is refused. |
+| `gauge_columns` | A column resembles a counter, or is a negative target, and must be read unchanged. |
+
+A column in `counter_columns` is read as its increase per interval. The increase is missing in the first row, at a reset,
+after a missing row, around a failed poll, across a backward clock step or an early sample, and while the counter stays at an
+integer limit.
+
+A decrease is a wrap at 32 bits, also of a signed number, or at 64 bits only if the resulting rate is within a factor of 1.25
+of the range of the 12 nearest rows, and no other counter that is read has a reset in that row. A reset that passes both tests
+gets such a rate, so read the uptime as a second counter, or log 64 bits. A counter that wraps twice in an interval cannot be
+recovered.
+
+An undeclared column that mostly increases, or fills the 32-bit range evenly, gets a note. It is an error if the column also
+behaves like a counter. With a name such as `rx_bytes`, four rising rows suffice.
+
+The first rows that have only one reading decide a format. They must be among the file's first 32,768 cells.
+A running agent stores these decisions.

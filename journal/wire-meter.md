@@ -115,3 +115,17 @@ The reserve for a lost meter used to be 2,600 bytes of slack in a 100,000-byte b
 15% packet loss reached 99,542 bytes, with the meter 3.3% low. We guessed at retransmissions after a lost reset, and
 charge 1/14 more, up to one segment, for a connection that shows loss. Eight one-day runs then used 89,501 to 90,846
 bytes, against 90,845 to 94,008. Those runs did not reproduce the low count, so its cause is unconfirmed.
+
+## Rules and constants in 0.4.0
+
+| Situation | Behavior |
+|---|---|
+| The budget is spent | Nothing is sent until the uptime proves that the day has ended. The time between two runs of the agent counts, unless the machine has rebooted |
+| No reply since the last boot | Bytes count toward every day that they could belong to, for at most 24 hours of uptime |
+| The cluster starts a day before the uptime says that the last one has ended | That day's bytes count until then. A reboot before the new day removes that evidence |
+| The meter is lost or a copy | Today counts as spent. Each exchange that asks for the time needs uptime: 38 minutes with a budget of 10 MB, and 24 hours below 520,000 bytes. A proxy with a host name doubles it |
+| The first 60 s after a boot, or the meter cannot be saved | Nothing is sent |
+| A contact fails | Three retries within 15 seconds (8 more if a node is isolated), then exponential backoff until retries use a tenth of the budget |
+
+The meter holds back 1/32 of the budget for retransmissions (up to a tenth of a small one, and at most
+131,072 bytes), and up to 1% for the loss of the meter.

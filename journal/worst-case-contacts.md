@@ -51,3 +51,24 @@ day is still running, because the gateway would otherwise size the first downloa
 **Open.** The ledger, and a device that rebooted with the nodes, are still renewed early once. A late downtime of over 24 hours still delays a renewal.
 
 `init` refused less than 9,000 too at first, which broke a documented budget that direct devices can use. A new cluster has no working device to silence, so it accepts 7,000 again.
+
+## Rules and constants in 0.4.0
+
+No counter sees the packets that arrive after a close. The agent waits until its close is acknowledged, if the budget pays for that.
+Otherwise the meter charges the most that can follow: the receive window, the retransmissions of one segment, and a reset for each
+packet. So does a proxy's error page of unknown length. Until a gateway is authenticated, the window fits the rest of the budget.
+
+The agent never spends the bytes that retransmissions can take: those of a gateway, which its SYN-ACK shows, or 16 from a
+load balancer or a proxy. With a small budget it asks for smaller segments, and sends fewer values if an update does not fit.
+
+| Daily budget, bytes | Segment, bytes | A gateway's retransmissions | Left unspent, bytes | With another peer |
+|---|---|---|---|---|
+| 7,000 to 13,999 | 240; 96 with another peer | 3, for 1 s | 1,876 | 3,968 |
+| 14,000 | 240 | 3, for 1 s | 1,876 | 6,272 |
+| 40,000 | 681 | 3, for 1 s | 3,199 | 13,328 |
+| 100,000 | 1,448 | 4, for 2.6 s | 7,100 | 25,600 |
+| Each further 25,000 | 1,448 | One more, for twice as long, up to 60 s | 1,600 more | 25,600 |
+| From 400,000 | 1,448 | 16, for 60 s | 26,300 | 26,300 |
+
+Over IPv6, a device leaves a further tenth of its budget, at most 2,000 bytes. Until a device has authenticated, a gateway process uses
+the smallest budget that it has served.
