@@ -112,3 +112,19 @@ A recount of three agents' output then gave -1.6% where `status` showed -5%. The
 rows and an unguarded model, in steps of 5%. The gain now comes with the daily counts: -2.0, -1.5 and -2.0%
 for the fleet and two sites, against a recount of -2.1, -1.5 and -2.2% (a model of a few versions).
 
+## Rules and constants in 0.4.0
+
+Once 3 devices have 3 days of rows, the fleet shares one threshold, which a device keeps until its next contact, for at
+most 2 days. Otherwise, after a restart, or if no common threshold holds the rate, a device sets its own from its past
+rows.
+
+One device, such as a flapping link, can take about a tenth of the others' false alarms (17% with 4 devices), and at
+most 8 times its own rate. Beyond that it gets a higher threshold, which costs recall in a small fleet whose onsets are
+on a few devices.
+
+A device keeps its own flag where the probability is 30 times its onset rate, so a busy fleet does not hide a quiet
+device's surges. A job that is due is flagged, with at least 80%.
+
+No flag is set below a probability of 0.1%, or of 27% on a device without any past onset, so a quiet fleet stays below
+the rate. A simulation's report keeps adjusting the threshold through the test period. A device gets each change half
+its contact period after midnight.

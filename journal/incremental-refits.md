@@ -129,12 +129,6 @@ One can wait for a training step, a write of the residual, or a connection attem
 (5 seconds and a name lookup). With a slice of over 500,000 weights, refits follow it in short steps, and that of `upper_forecast`
 only while the device is not busy. Until the first, `upper_forecast` uses the errors of persistence.
 
-The output field `training`:
-
-| Field | Meaning |
-|---|---|
-| `training` | The row arrived during local training, so the weights include the steps so far. That needs the head to serve. Otherwise, a 128 MB device whose slice has over 500,000 weights forecasts without a version until its training ends |
-
 In the simulator:
 
 The outputs equal an agent's, also after its restart, with two exceptions. With a slice of over 500,000 weights, an agent

@@ -62,3 +62,13 @@ and held versions 335 to 390 of 431 (one run, real training, generated traffic).
 2 cores. The first guess was a slow first merge; it took 20 ms. The backup has a quorum of 2 and one staged
 update. The agents started at the end of a round, which aborted as it must, so the staged device got
 `already_contributed` twice. The test now starts that device once the version has its quorum. Its bound is the same.
+
+## Rules and constants in 0.4.0
+
+A site's budget:
+
+- **`--daily-bytes`** replaces the fleet's budget. A smaller one means fewer contacts, and a larger one only shortens
+  catch-ups. It must pay for one contact with a day's versions of the narrowest slice, and for a first download of that
+  slice within 1,024 versions. Both must hold at every later pace, and also if the
+  fleet grows to 50,000 devices. Any change that breaks this is refused, and the error names the minimum. That includes
+  `replace-model --undo`, `restore`, and an enrollment, whose earlier batches then stay.

@@ -77,3 +77,12 @@ commands, their output and the faults. A schedule fails unless:
 
 The agents' backoff is shortened, so that they meet every fault. Wall clocks jump only in simulations, and
 no schedule has `--initial-weights`, which needs files on each device.
+
+## Rules and constants in 0.4.0
+
+Seeds that leave 0 or 1 when divided by 5 then add a second model, replace it, restore a backup of both and remove it, each
+under a fault. The promises are checked for each model.
+
+A cluster starts with 0 to 2 non-voters, and 1 to 3 gateways per node. If it has non-voters, one step stops them and
+replaces the voters' disks in turn. Half of the schedules have a step with full disks, for which a file size limit of 0
+stands: writes fail with `EFBIG`, not `ENOSPC`.

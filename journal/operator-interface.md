@@ -80,3 +80,16 @@ The client repeats a request on the next node after a timeout, and a paused node
 first attempt later. A rollback therefore names the version that the client saw, and a settings
 change names the revision of the control record. Without the latter, `pause` and then `resume` could
 end paused.
+
+## Rules and constants in 0.4.0
+
+The order of changes:
+
+| Status | The later change | What to do |
+|---|---|---|
+| 409 | Gave the same device, token, node, setting, secret or model another value. Also after a restore, or after more than 1,024 changes (128 during a large enrollment) | Decide again. An earlier attempt may have taken effect before that change |
+| 412 | Any other, except between enrollments of different devices (not `replace-device`), and between revocations, quarantines and releases of different devices | Repeat the request with the response's `Sparsefed-Last-Change` |
+
+A request without the header is ordered from the start of its connection, or from the previous request on it. After a
+conflicting change since then, it gets 503 and changes nothing: repeat it. The response to such a request closes the
+connection. It gets 409 for a change after its arrival, and never 412. A proxy that ends TLS hides a delay before it.

@@ -196,3 +196,39 @@ anomalous, and size alone is no anomaly.
 
 An anomalous update adds 1 to the device's score, and any other subtracts 1. Quarantine starts at 3
 and ends at 0. The score is in the device's record, so it survives restarts and leader changes.
+
+## Rules and constants in 0.4.0
+
+A gateway compares each unusually large update with those of other devices, and with the same device's previous one.
+Size alone is no anomaly. Quarantine starts once a device has sent three more anomalous updates than normal ones.
+
+| Cause | The large update | Typical fault |
+|---|---|---|
+| `unrelated` | Changes weights that others rarely change | Noise, a constant change, zeroed weights |
+| `opposed` | Points against the fleet | A flipped sign |
+| `repeated` | Resembles the device's last one, but not the fleet's | A stuck buffer, a flipped sign, a far too high learning rate |
+
+Limits:
+
+- Fewer than half of the devices that train may be faulty. A faulty majority is not found, and can put healthy devices
+  into quarantine. The alert above still fires. Devices of all tiers count equally, but those that a site's budget or
+  hours slow down count less.
+- A stuck dense change can be missed, because each update has other indices of it. The norm bound still applies.
+- A fault that leaves the norm normal is not found: it looks like a device with unusual data.
+- A healthy device with such large updates can look faulty. The forecaster limits its change to about a fifth of the
+  bound. Do the same in your own trainer, or use `release --exempt`.
+- This is no defense against an attacker who knows the rules.
+- Only the first 131,072 parameters of the narrowest slice are examined. An update with fewer than 8 values there counts
+  as normal, unless they are 0.5% of the slice. Updates of under 6 values count as anomalous only once a device
+  has sent 12 more values in such updates than in its other large ones.
+- A gateway process assesses nothing until it has seen 12 updates.
+
+All advice on the model's quality needs a clear majority of at least 5 devices' recent reports. If it finds the model worse than the
+devices' own regressions, the cluster logs `model_worse_than_regression`, and `status` and `SparsefedModelWorseThanRegression` name the last version that most
+devices found at least as good. Training continues, and nothing is rolled back without `sparsefed rollback VERSION`.
+That version is retained for up to 16,384 versions. After that, or if none was good, the alert names version 0.
+
+A model is *new* for the first 100 versions of a cluster, a replacement or a `rollback 0`, until one has been good (for the forecaster: better than the regressions). It may then be
+worse than persistence, and `status` has only a notice. A new forecaster may instead be worse than the regression, but not than both.
+Your own model can raise the alert while it learns from random weights: if its error ratio is falling, wait for the alert to end.
+Reports on a version that has not been published are ignored.

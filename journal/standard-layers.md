@@ -7,3 +7,15 @@ Inferring them from tensor names was rejected. A trainer holds its own copy of t
 inferred layout on one side would permute weights silently, and existing models would change their
 digest. Creating a cluster refuses the known names instead, and says which value to set. Stored
 manifests are never checked this way. A layer with other names is not recognized.
+
+## Rules and constants in 0.4.0
+
+Creating a cluster fails if a tensor with one of these PyTorch names lacks its field. Any explicit value is accepted.
+
+| Tensor | Field |
+|---|---|
+| An LSTM's `weight_ih_l0`, `weight_hh_l0` and biases | `block_counts=(4, 1)` and `(4,)`, so that a slice has a part of every gate. For a GRU, and for a fused attention projection (`in_proj_weight`, `qkv`, `c_attn`), use 3 |
+| The `weight` of a normalization layer, or any other with one axis | `initial_value=1`, unless you give initial weights |
+| A factor of `weight_norm` (`original0`, `original1`, `weight_g`, `weight_v`) | `initial_value` or `initial_scale`, unless you give initial weights |
+| Two consecutive matrices of any name whose shapes can be multiplied, as in LoRA or an MLP; or all of several matrices | `initial_scale` for one of them, unless you give initial weights |
+| An integer buffer, such as `num_batches_tracked` | `local=True` |

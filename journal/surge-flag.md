@@ -198,3 +198,9 @@ on quiet devices, and bounded for the firmware. Costs of 0.1, 0.2, 0.33 and 0.5 
 move along about the same curve, and 0.2 gives about 2 false alarms a day on both. That choice saw the
 CESNET test period, so the CESNET figure is not from held-out data; the generator's figures in
 `docs/performance.md` are from other seeds.
+
+## Rules and constants in 0.4.0
+
+`surge_probability` is the probability that the forecast row is an onset. A classifier that the fleet trains computes
+it, and a local logistic regression corrects it. The local part works alone without a version, with `forecaster_format`
+1, or if the shared part is worse than a constant. With fewer than 16 rows, the probability is 1.1% and no flag is set.

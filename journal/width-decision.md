@@ -53,3 +53,22 @@ That matches an agent's exit with "Invalid argument", and has nothing to do with
 
 **Cost.** At 300 s rows, an agent took 0.064% of a core without samples, 0.103% with `--interface`, and 0.110% with a hook too (60 s,
 one run). Hooks start with `posix_spawnp`, because importing `subprocess` took 0.2 MB.
+
+## Rules and constants in 0.4.0
+
+| The link is | When |
+|---|---|
+| `wide` | The newest sample or row is above 80% of the capacity. A saturated link never shows more than 100% |
+| `wide` | `forecast` is above that too, or `congestion_probability` is above 1.1 times the share of stored rows that exceed the capacity (at least 0.08, at most 0.5). Either holds until the forecast's row has ended |
+| `wide` | From 2 rows before such a load is due again, if it has recurred with one period (±1 row) more often than chance explains: 4 to 8 times. That ends after at most 8 missed runs |
+| `wide` | For `--minimum-hold-seconds` (3 intervals) after any of those |
+| `--default-width` (`narrow`) | Without a load for 3 intervals and 10 s, or for the first 5 s; if the rows at the start are over 20 minutes and 2 intervals old; when the agent exits |
+| `narrow` | Otherwise |
+
+`make test-virtual-radios` runs the agent and that hook with hostapd 2.10 and a station, on virtual radios under Linux 6.12. It needs
+`qemu-system-x86`, `kmod` and `xz-utils` on Debian 12. Virtual radios model no airtime, and nothing has run on a physical one.
+On idle cores, the station stays associated. With the emulator starved of CPU, it missed 2 of 5 switches, and was back within 0.4 s.
+
+`python -m tools.closed_loop` sends the same bursts through `tc` to real agents. With a burst every 17.3, 24 or 37 rows, `forecast` dropped 2.5, 0.0 and
+1.0% of the packets, and `reactive` 10.0, 8.9 and 5.9% at about the same time wide. On random bursts, they differ by less than the runs' noise. An agent that is
+starved of CPU can miss a period. Each figure is one run.
