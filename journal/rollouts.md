@@ -26,6 +26,7 @@ version and the candidate, and a site's smallest budget allows 1.5. Such a devic
 - A tag writes its blob at once. Extending the retention window instead would have kept every version's moves since the tag.
 - The sample is one device of each block of numbers. A look reads at most 4,096 records, and the summary row did not change.
 - A step's time advances only with looks. Otherwise a restore or an outage would be a timeout, which opens the gate.
+  Two outages still opened it, and so served an aborted head: 2 days without a running rollout, after which the fleet looked empty, and 12 hours in which only the devices were cut off.
 
 ## The statistic: a wrong first version
 

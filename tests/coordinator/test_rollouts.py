@@ -129,6 +129,28 @@ async def test_outage_of_the_cluster_is_no_timeout(harness):
     assert (await run_leader(harness, seconds=30 * 86_400)).running
 
 
+async def test_time_in_which_no_device_reaches_the_cluster_is_no_timeout(harness):
+    await changes.set_gate(harness.context, "on")
+    started = await run_until(harness, lambda record: record.running)
+    for _ in range(30):
+        record = await run_leader(harness, seconds=1_800)
+    assert (record.history, record.serving_version) == ((), started.serving_version)
+    record = await run_until(harness, lambda record: record.history)
+    assert record.history[-1].cause == "it is not worse"
+
+
+async def test_outage_after_an_abort_does_not_serve_the_aborted_head(harness):
+    await changes.set_gate(harness.context, "on")
+    for device in harness.devices:
+        device.error_percent = 120
+    record = await run_until(harness, lambda record: record.aborted_count)
+    assert record.running is None
+    # A restore of an old backup has the same effect: no record has a recent contact.
+    for seconds in 3 * 86_400, 1_800:
+        later = await run_leader(harness, seconds=seconds)
+        assert later.serving_version == record.serving_version
+
+
 class FailingStore(StoreWrapper):
     """Each write fails once before it is sent, and once after it has committed."""
 

@@ -91,8 +91,13 @@ def decide_rollouts(view: ClusterView, sample: Sequence[DeviceRecord]) -> Rollou
     record, time = view.rollouts, view.time
     if record.running:
         return _decide_step(view, record.running, sample)
-    # A site's outage must not open the gate, so devices count for longer than they are online.
-    recent = _select_recent(view, sample, 2 * SECONDS_PER_DAY)
+    last = record.history[-1] if record.history else None
+    # An outage must not open the gate, so devices count for longer than they are online. After one
+    # of the cluster, or a restore, they count until a rollout has given them the time to return.
+    seconds = 2.0 * SECONDS_PER_DAY
+    if last and record.serving_version is not None:
+        seconds += max(time - last.rollout.start_time, 0)
+    recent = _select_recent(view, sample, seconds)
     count = sum(_can_compare(view, device) for device in recent)
     if find_obstacle(view, count):
         record = replace(record, comparing_count=count, due_time=time + _CHECK_SECONDS)
@@ -103,7 +108,6 @@ def decide_rollouts(view: ClusterView, sample: Sequence[DeviceRecord]) -> Rollou
     if record.serving_version is None:
         due_time = time + _get_candidate_seconds(view) / 2
         return transitions.freeze_version(record, view.head.version, due_time)
-    last = record.history[-1] if record.history else None
     is_aborted = last and last.outcome is Outcome.ABORTED
     if view.head.version in (
         record.serving_version,
@@ -184,7 +188,8 @@ def _decide_step(view: ClusterView, rollout: Rollout, sample: Sequence[DeviceRec
 
 
 def _add_look(view: ClusterView, rollout: Rollout, sample: Sequence[DeviceRecord]) -> Rollout:
-    online = _select_recent(view, sample, _ONLINE_PERIODS * _get_period_seconds(view))
+    period_seconds = _get_period_seconds(view)
+    online = _select_recent(view, sample, _ONLINE_PERIODS * period_seconds)
     expected_counts = Counter(d.enrollment.tier for d in online if _can_compare(view, d))
     pairs = [
         Pair(device.enrollment.site, device.enrollment.tier, report)
@@ -200,6 +205,9 @@ def _add_look(view: ClusterView, rollout: Rollout, sample: Sequence[DeviceRecord
     user_count = sum(report.version == rollout.candidate_version for report in reports)
     longest_seconds = 2 * max(_get_look_seconds(rollout), view.control.plan.round_seconds)
     seconds = min(max(view.time - rollout.look_time, 0), longest_seconds)
+    # A timeout opens the gate, so the time in which no device reaches the cluster does not count.
+    if rollout.is_automatic and not _select_recent(view, sample, seconds + period_seconds):
+        seconds = 0
     return replace(
         rollout,
         look_time=view.time,
