@@ -18,6 +18,7 @@ The assignment has no number on the wire: each reply has the whole desired state
 
 The split is not cheap for a device that calls once a day. By the planner's estimate at real size, a day's versions cost 1.7 times as much through the serving
 version and the candidate, and a site's smallest budget allows 1.5. Such a device never reached the head again. If its route does not fit, it now keeps only the serving version.
+A first download of several days omits that too, because the serving version would leave the retention window before its end.
 
 ## State
 

@@ -48,3 +48,19 @@ async def test_smallest_site_budget_finishes_a_first_download(
             break
         progress = ShellProgress(0, PartialDownload(0, parts[0].to_version, received_bytes))
     assert received_bytes == len(payload)
+
+
+async def test_first_download_of_three_days_does_not_expire_with_the_serving_version():
+    async def read_difference(_key):
+        return Difference(bytes(2_500), 0)
+
+    progress = ShellProgress(0)
+    for version in 5_000, 5_480, 5_960:
+        head = Head(version, oldest_version=version + 1 - RETAINED_VERSION_COUNT)
+        held_versions = version - 140, version - 60
+        [part, *_], _ = await plan_download(
+            head, NONE_REJECTED, [progress], 20, [1_000], read_difference, held_versions
+        )
+        received_bytes = part.offset + part.length
+        progress = ShellProgress(0, PartialDownload(0, part.to_version, received_bytes))
+    assert received_bytes == 2_500

@@ -78,20 +78,19 @@ async def plan_download(
         head, rejected, shells, period_slots, byte_limits, read_difference, held_versions
     )
     if (
-        plan.shell_count == 0
-        and max(held_versions, default=0) > shells[0].version
-        and _is_behind_schedule(head, shells[0].version, period_slots)
+        plan.shell_count
+        or max(held_versions, default=0) <= shells[0].version
+        or not _is_behind_schedule(head, shells[0].version, period_slots)
     ):
-        return await _plan_parts(
-            head,
-            rejected,
-            shells[:1],
-            math.inf,
-            byte_limits[:1],
-            read_difference,
-            held_versions[:1],
-        )
-    return plan
+        return plan
+    if any(p.from_version == p.offset == 0 and p.length < p.size for p in plan.parts):
+        # A first download of several days needs a target that stays retained: the last anchor.
+        held_versions = ()
+    else:
+        period_slots, held_versions = math.inf, held_versions[:1]
+    return await _plan_parts(
+        head, rejected, shells[:1], period_slots, byte_limits[:1], read_difference, held_versions
+    )
 
 
 async def _plan_parts(
