@@ -89,3 +89,11 @@ and neither a verdict nor a charge.
 | Any other model digest | Logs the remedy, and neither uses nor trains the model |
 
 In a new epoch a device keeps its residual, pending update, sequence and wire meter.
+
+## Rules and constants in 0.4.0
+
+A device joins a new epoch with its residual, pending update and wire meter, and downloads any shell that differs. It
+never returns to an epoch that it has left. A refusal holds for one history: if `is_sequence_acknowledged` shows that the
+new one holds an update that another has refused, the device takes it out of its residual again. With another model digest, it moves to the offered
+model (`model_offer`), or else logs the remedy and neither uses nor trains the model.
+An offer's `manifest` is empty if the rest of the device's budget is too small. The device then keeps its model and waits.

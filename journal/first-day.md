@@ -146,3 +146,9 @@ The fourth row suggests the cause: most changes reach the limit on their norm, s
 any other. The earlier pace, uplink and initialization were within the noise. The rate is now 0.2 up to about 160 devices, and
 rises to its earlier value at 500. `abilene` and `cesnet` moved by at most 0.05. The cost: healthy updates are smaller, so with
 35% faulty devices the first day ends 1.1 points lower than in the section on faulty devices.
+
+## Rules and constants in 0.4.0
+
+At the paces `fast` and `reduced`, every tier sends up to 1% of the *whole* model. The budget and
+the limit on flash writes can lower that. Own models, format 1 and a set `uplink_density` always use the share of the
+slice.

@@ -39,3 +39,15 @@ the CESNET example, and the long scenarios and benchmarks.
 
 The other mistakes each gave one line that names the cause. Two are terse: a missing telemetry file in
 `check-telemetry`, and `add-node` without the authorities' files, print the operating system's error.
+
+## Rules and constants in 0.4.0
+
+The pilot, with forecaster format 3:
+
+Over the reference regression, the gain after a day was 7.4 to 8.6%. Without any fleet it
+was 7.6%: 20 devices added 0.5 to 0.8 points after an hour, and -0.1 to 1.0 after a day.
+
+The runs use every fifth of the 100 campus access points. The first 12 minutes are one run
+of 20 real agents on one machine, with a week of history and an earlier recipe. The rest is from `sparsefed simulate`
+for one day, with `full_history`, the model and budget above, the default target scale and link faults, no late joins,
+and seeds 1 and 2.

@@ -65,3 +65,20 @@ the boot spread. That is about three times what the node serves. The runs altern
 
 The aim is 90%. The rest found their round closed, probably because their requests share batches and the core with the admitted deferrable ones.
 With the boot spread and 9,600 devices, the node kept up, and the others lost nothing with or without marks (one run each).
+
+## Rules and constants in 0.4.0
+
+| Limit of one gateway process | Value | Past it |
+|---|---|---|
+| Request line and headers | 8,192 bytes | 400 |
+| Time without progress | 60 to 120 s, or less with small budgets; 900 s between requests | The connection is closed |
+| Time for a request to arrive | 60 s, plus 1 s for every 250 bytes received | 400 |
+| Requests of one device | 4 | The connection of its oldest one is closed |
+| Handshakes, and requests that wait for the stores | 960; 640 for a deferrable connection | New connections wait, without a handshake. Once one has waited for 0.5 s, the newest go first |
+| Requests that have arrived and await their reply | 2,048; 1,024 for a check-in without a pending update | 503 |
+| Payloads of uploads in progress | 128 MiB; check-ins are exempt | 503 for an upload that has been incomplete for 5 s, outside the oldest 64 MiB, or else for the new one |
+| Open connections | 16,384, or 75% of the limit on open files | One that has waited for 0.5 s is closed, or else the longest idle one, or else the new one. A device that is training keeps one connection until its deadline |
+
+In a fleet with a `boot_spread_seconds` and a budget of at least 1 MB, an agent without a pending update marks a connection as **deferrable**
+if its contact is booked as a download, or is overdue after a boot. It offers the ALPN protocol `d`, for 8 bytes. A gateway serves all other
+waiting connections first, and closes deferrable ones first. Agents of 0.3.1 mark none.

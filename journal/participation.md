@@ -64,3 +64,15 @@ it found 3%, and rounds became 606 s long. A long outage does the same to any fl
 In a campaign with 40,000 bytes a day and 30% failed exchanges, the quorum rose from 3 to about 50 until midnight, with 0.3.1 too. Of 105 contributors, 17 were known to be
 stopped by their meters, and 42 were silent. Such a device now counts until the next day, like one that the gateway has deferred. A device whose failed attempts spend
 its budget cannot say so, and still looks dead.
+
+## Rules and constants in 0.4.0
+
+The automatic quorum and round length follow the devices that take part: those that have checked in, can train, and are
+not overdue, revoked or quarantined. The leader plans again when their number changes by more than 40%, but not after
+one aborted round or an outage of the cluster.
+
+So that a few devices cannot undo what the fleet has learned, training is suspended while fewer than half of the model's
+peak number of devices, and fewer than 2,000, take part. The automatic quorum is then that half, and acknowledged updates
+stay staged. Training resumes when the devices return, when you revoke the missing ones, or when the peak, which halves
+every 7 days, has fallen far enough. After an outage of the cluster, silent devices still count for twice its duration, and
+at most for the time between two contacts of a device. After a restore, they count for that time. Devices that have spent their budget count until the next day. Setting `quorum` turns this off.

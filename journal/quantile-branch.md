@@ -121,3 +121,14 @@ The higher noise cost nothing on `builtin`, `abilene` and `cesnet`. The entry's 
 
 - **Cost.** One evaluation of the statistics takes about 5 ms for one row of a history of 8,070 rows with four columns, on a busy
   machine. Without `target_scale` there are two. A training contact takes 10 to 14 ms more.
+
+## Rules and constants in 0.4.0
+
+It gives `quantiles`, `next_quantiles` and `congestion_probability` in every format. Two frozen perceptrons of 169,000
+weights each read running statistics of the target and of the first three other columns. They are part of the package, are
+pretrained on synthetic traffic alone, and do not count toward `parameter_count`. For a capacity within 15% of the present
+load, the probability also follows the device's own small changes, so it can be sharper than the quantiles.
+
+In format 4, shell 0 holds a correction of its mean and probabilities, and its share of `forecast`. The fleet trains
+the share on held-out rows. The probabilities also follow the convolutional network, and so any further column. A
+device uses the share and the correction only as far as the errors of their mean justify.

@@ -87,3 +87,18 @@ second scale returned 0.13, 0.19 and 0.13. The table has the gains with the same
 The test period is no longer unseen: A came from reading one device's test rows, where two ordinary loads a week apart
 looked like a job. B and C were chosen on the inner splits. Without a version, the test period now has 5.89.
 Following a rare load costs the rows at its end. Ignoring every precedent of a lower age cost `cesnet` 0.24.
+
+## Rules and constants in 0.4.0
+
+Steps far outside the usual range are forecast from the device's own precedents. No forecast exceeds 3 times its highest
+row, both as cleaned and as recorded. While the last 3 rows are below a third of every nonzero level from before the last
+day, as at the start of a holiday, the forecast is persistence.
+
+A daily or weekly **job** is forecast at its size after two runs, or three if it is below 10 times the mean load. If it
+moves by an hour, as with daylight saving time, one run is missed. A job that stops or moves is forecast twice more at
+its old time. One on alternate days shows only in `upper_forecast`, and 1-minute rows cover too few days for a weekly
+one. While a job is due, the forecast is at most its highest recent run or the present load. `quantiles` and
+`congestion_probability` then give its lowest recent run a probability of at least 80%.
+
+A **rare load**, at least 3 times the usual daily peak, is forecast to last unless the device's similar loads ended. If
+no other column rose with it, its first two rows may be taken for a short download.

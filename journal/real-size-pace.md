@@ -86,3 +86,30 @@ Keeping freed memory in the heap took a local fit from 13.6 to 10.0 ms, and an e
 162,500 parameters from 50 to 39 ms. The rest of the default size's profile is flat: evaluation takes
 about half of a shard's time, and batches of 256 rows instead of 32 saved 4 to 13% at full width.
 Untried: evaluating while the next round runs, and threads for the optimizer and the weights.
+
+## Rules and constants in 0.4.0
+
+Small fleets, one run each, with the pooled target:
+
+| | 162,500 parameters on 100 kB | 65 MB on 10 MB |
+|---|---|---|
+| 100 real access points: first day at the target | 0.013; kept from 0.048 | 0.016; below it again at 0.08, the run's end |
+| 24 generated devices on bad links: kept from day | 1.92 | 0.25 |
+| Their gain by tier, % | 10.2 / 9.1 / 5.8 after 2 days | 10.8 / 9.5 / 5.7 after 1 |
+
+| Pace | When | Contacts per device |
+|---|---|---|
+| `fast` | For 1.2 to 2.4 hours from a model's first version, by budget. It waits until most devices have data. A budget that shortens it waits for a tenth of its versions, and then skips it | At a rate of up to 240 a day, in rounds a third as long, for at most 75% of a day's bytes (down to 45% below 100 kB) |
+| `reduced` | The rest of those 24 hours; on a small budget, only until UTC midnight | What is left of the budget, and of 43 contacts |
+| `normal` | Afterwards, and after a change | Up to 32 a day |
+| `slow` | Once the reported error has been level for a day | A quarter of the normal turns and bytes, but at least 4 contacts a day |
+
+Every 6 hours, the leader averages the errors that devices report, in percent of persistence's. The
+error is level unless its smoothed mean falls by more than 1 point and one standard error. The slow pace
+ends when the mean moves by more than 5 points and two standard errors, or when half as many devices
+again report.
+
+- The pace stays normal with fewer than 5 reports, and for at least 5 days if the budget is under 32 contacts a day.
+- A report samples the last 800 rows, so the fleet reacts to a change only after a day or two.
+- From 1,000,000 parameters, devices train their outer shells in a quarter of the rounds, unless the pace is constant.
+  They always forecast at their full width.

@@ -119,3 +119,59 @@ grids. It chose an uplink of 0.32% and rounds of 400 s, and it gets the extra ea
 things favor the default: the network's constant factors were tuned with it, and `stc` was tuned on
 the built-in generator with at most 2,500 devices. The second also favors `stc`, whose server rate is
 close to divergence (7 instead of 4.2 passed through 1.3) and did not have to suit other data.
+
+## Rules and constants in 0.4.0
+
+1. **Train.** A selected device takes `step_count` SGD steps of 32 rows, or as many as fit the deadline. It takes one
+   step each for the surge network and the quantile branch.
+2. **Upload.** It adds the change to its residual, and sends the largest 1% of its slice as signs and one magnitude per
+   tensor, clipped to `norm_bound`.
+3. **Step.** The coordinator averages each shell's updates, and scales the mean by its running root mean square. Shell 0
+   has momentum and is scaled in each kernel's eigenbasis, so that correlated weights do not overshoot together. The
+   step shrinks if the sum is larger than healthy devices of the forecaster can make it.
+4. **Publish.** A limited number of published weights move one lattice step toward the master weights.
+
+The planner:
+
+| Quantity | Rule |
+|---|---|
+| Reserve | At least 7%, for retries, catch-up and the first hours' larger deltas |
+| Downlink | A fixed share of the budget per shell, which sets its move limit |
+| Contacts a day | What the rest pays for, at 2,400 bytes + 1.07 x the upload each (up to 1.53 x with the smaller segments of a budget below 76,800 bytes). At most 32 at the normal pace, unless `round_seconds` is set |
+| Round length | 180 s, or longer until the cohort has 8 devices, a quarter of the fleet, or `cohort_size` |
+| Cohort | The contacts that fall into one round. At most 2,000: a larger fleet also has contacts that only download |
+| Quorum | 40% of the cohort, unless `quorum` is set. A set quorum enlarges the cohort |
+
+A small fleet has few rows, and overfits them. The planner therefore chooses these by the number of devices,
+unless you set them.
+
+| Devices | 20 | 100 | 1,000 | 4,000 |
+|---|---|---|---|---|
+| The forecaster's `learning_rate` | 0.2 | 0.2 | 1.3 | 1.8 |
+| Its `step_count`, up to 2,000,000 parameters | 12 | 12 | 24 | 24 |
+| `weight_decay` | 0.03 | 0.0015 | 0.00015 | 0.00004 |
+| Factor on the input noise, which has no setting | 2 | 1 | 0.25 | 0.15 |
+
+The recipe, with the defaults that the planner adapts:
+
+| Key | Default | Meaning |
+|---|---|---|
+| `step_count` | 12 | Local SGD steps. 24 for forecaster formats 3 and 4 with at least 500 devices and at most 2,000,000 parameters |
+| `learning_rate` | 0.35 | Local learning rate. From format 2 on, the forecaster's default is 0.2 to 1.8, by fleet size, and it multiplies the value by 0.035 |
+| `compression` | 1 | Magnitudes of an update: 0 one in all, 1 one per tensor, 2 exact |
+| `uplink_density` | 0.01 | Share of the slice in an update. Unless you set it, the forecaster's first day has larger updates, and an own model's have up to 2,000 values, a quarter of the slice, or one for each 1,000 daily bytes, whichever is least |
+| `upload_size_share` | 0.6 | Expected size of an update, as a share of its bound. Use 1 for a model whose largest changes are spread evenly |
+| `norm_bound` | 0.2; 0.6 for the forecaster from format 2 on | Largest Euclidean norm of an update. It limits what a faulty device can do |
+| `server_optimizer` | `kronecker` | `kronecker`; `rms`, which scales each weight by itself; or `sgd` |
+| `server_rate` | 0.6; 1.5 for your own model, 3 from `create_manifest` | In lattice steps per version, except with `sgd`. Lower it if your weights need to move only a few steps |
+| `rate_decay_versions`, `rate_floor` | 65, 0.1 | The rate has halved at this version, and never falls below this share |
+| `full_rate_update_count` | 12 | With fewer updates, the rate falls with the square root of their number |
+| `second_moment_decay`, `damping` | 0.93, 1.3 | Decay of the mean square (`kronecker` uses at least 0.01), and the multiple of the shell's mean root added to each |
+| `weight_decay` | By fleet size, at most 0.06, or 0.003 for your own model | Pull toward version 0 per full-rate version. It keeps a small fleet from overfitting |
+| `downlink` | `lattice` | `lattice`, `ternary` or `exact`. `ternary` needs a fine lattice, as its preset has. `exact` publishes whole steps of any lattice |
+| `downlink_shares` | 0.21, 0.008, 0.004; 0.1, 0.06, 0.06 from `create_manifest` | Share of the budget for each shell's deltas |
+| `initial_move_boost` | 5 | Extra moves in the first hours, as a multiple of the limit |
+| `dead_zone` | 0.75 | Distance from the master weight, in steps, at which an index moves |
+| `maximum_shell_count` | 3 | Shells that any device holds |
+| `shortest_round_seconds`, `minimum_cohort_size` | 180, 8 | The limits of the planner |
+| `maximum_daily_contacts` | Automatic | A number makes the pace constant, and every round trains every shell |

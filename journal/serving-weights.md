@@ -57,3 +57,13 @@ The margin is under 1 MB. With `--interval-seconds 60` and 2 columns, the peak w
 62.0 and 62.7, and with 10 columns 63.4 (63.2 with 5-minute rows).
 
 The 512 MB tier holds two slices while it trains. It peaked at 252 MB with 2 columns, and at 217 MB with 10 once the heap was trimmed before each slice (one run each).
+
+## Rules and constants in 0.4.0
+
+On the wire:
+
+A reply to a check-in has a `ServingAssignment` unless the head serves. The device saves it before it applies any part, and keeps a copy
+of each shell that leaves an assigned version. A check-in lists those copies. For a version that a shell has passed, the gateway sends a **backward part**,
+from the shell's version to the earlier one, which yields a copy and does not move the shell.
+
+After the reply, the device serves the first of these that it holds: the candidate if it is to use it, the assigned version, the last assigned version, the head.

@@ -116,3 +116,25 @@ That is 56 to 58% fewer bytes in the differences of shell 0. The wider shells we
 ## The decision's cost
 
 `decide_check_in` for a download took 153 µs of CPU, and takes 72: the schedule and the slack are computed once per batch, and the reply is built once.
+
+## Rules and constants in 0.4.0
+
+A cohort has at most 2,000 devices. If a device's turns would be over 5 hours apart, it also has
+contacts that only download, at least every 5 hours and spread over the whole round. The turns pass from one group of devices
+to the next. A group of 20,000 or more keeps them for 32 contacts, because a residual helps only over several turns.
+
+| Devices, with 1,625,000 parameters and 10 MB a day | 200,000 | 1,000,000 | 10,000,000 |
+|---|---|---|---|
+| Contacts per second | 11 | 56 | 556 |
+| Contacts per turn, at the normal / slow pace | 1 / 4 | 5 / 20 | 50 / 200 |
+| Boot spread on three 4-core nodes, s | 45 | 133 | 1,333 |
+
+Each of these devices downloads at most 584 kB a day at the normal pace, and 202 kB at the slow one. There, a large fleet's
+deltas get 40% of their usual bytes, as long as 200 kB a day remain, and the default `dead_zone` is up to a quarter wider.
+
+After a power cut:
+
+- Overdue devices spread their first contacts over the **boot spread**: the time in which the nodes serve a fifth of the fleet at
+  125 contacts a second for each of their first 4 cores. Gateways shed a larger storm.
+- In a fleet of over 2,000 devices, a turn expires after three rounds. An overdue device gets its download and its next regular turn.
+- Agents before 0.4.0 return within 2 minutes. If they fail four times, they try again within about the boot spread.

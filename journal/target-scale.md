@@ -133,3 +133,10 @@ format, calibrates on active rows, and ends at 1.5 times the highest row (at fir
 | 2 | 90.0% | 0.0414 | 7.1% |
 
 A weight of 1 already adapted too slowly: after the volatility tripled, it covered 86.7%.
+
+## Rules and constants in 0.4.0
+
+**Target scale.** Training minimizes the squared error of `log1p(target / target_scale)`, so differences far below
+`target_scale` hardly matter. By default, a device takes 0.24 times the 90th percentile of its nonzero rows, which works
+in any unit. If you know the load that matters, such as 1 Mbit/s, set `--target-scale`: measured at that scale, the gain
+is up to 2 points higher.

@@ -109,3 +109,26 @@ lowers a budget: an outdated one costs contacts, never bytes.
 | The first reply after an agent's start | 9 bytes |
 | Each reply to a check-in of a moved unit | 5 bytes, and at most 2 for the field mask |
 | A first boot, by the wire meter on loopback (one run each) | 1,818 bytes; 2,586 with the longest key and ID and a retired authority |
+
+## Rules and constants in 0.4.0
+
+The credential requests on the wire:
+
+Kinds 2 to 4 get only an `IssuedCredential`, and a repeat with the same nonce gets the same secret. Kind 2 is signed with the old
+secret. Kinds 3 and 4 are signed with an empty secret, and change the enrollment ID. After N certificate rotations, the TLS server
+name `gN` selects the authority that the device trusts.
+
+Kind 4 carries a hash of the factory key's digest, and the key under a mask that derives from that digest and the client's TLS
+Finished message. Its response starts with 16 bytes of an HMAC under the key (`protocol/factory_proof.py`). Only agents of
+earlier releases send kind 3, which carries the key itself.
+
+A unit has a random ID, which its record and its state both hold. The reply with `has_renewal_key` names it. An agent keeps its
+state only if the answer to kind 4 has that ID. The request names it too, so that a record which replaces one that a restore has lost
+can take it: before its first check-in, for the same device ID and tier, and if no other record has it. Each reply to a check-in of a
+unit that has moved has a `move_tag`, and an agent with another one deletes its rows.
+
+Kind 2 also carries the device's renewal key. After each start, renewal and change of epoch,
+check-ins carry its digest until a reply has `has_renewal_key`. That reply's `renewal_key_tag` follows the key in
+kind 2, and proves the registration after a restore. A check-in or upload with an exchanged secret may be a
+delayed one, so it gets 409, unless the check-in names an earlier agent release than the last one did. A second exchange
+gets 401.

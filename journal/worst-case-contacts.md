@@ -72,3 +72,12 @@ load balancer or a proxy. With a small budget it asks for smaller segments, and 
 
 Over IPv6, a device leaves a further tenth of its budget, at most 2,000 bytes. Until a device has authenticated, a gateway process uses
 the smallest budget that it has served.
+
+Transfers on the wire:
+
+A transfer is a day, an increasing number and a list of **parts**, each a byte range of the difference between two
+versions of one shell. A device repeats its transfer number until it has a whole reply, and gets the rest free of
+charge. After the day's end, a repeat gets only the action `check_in`, and the device uses the next number.
+With `is_day_running`, a check-in's `spent_bytes` also hold if the coordinator's day is later.
+A check-in whose `segment_bytes` is that of a smaller budget also gets only that action, and the device connects again
+with larger segments. If such a reply changes its budget, a repeat keeps its number.
