@@ -1,7 +1,8 @@
 # Journal
 
 Each file records one design decision: the problem, the options with their numbers, and what failed. Entries describe their own time, and the
-[docs](../README.md#documentation) describe the present. [`bugs/`](bugs) has one file for each fixed or open bug.
+[docs](../README.md#documentation) describe the present. The rules and constants that the docs omit are in the last section of
+the matching entry, under "Rules and constants in 0.4.0". [`bugs/`](bugs) has one file for each fixed or open bug.
 
 ## Learning
 
