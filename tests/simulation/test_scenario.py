@@ -216,6 +216,7 @@ def test_path_of_an_override_is_relative_to_the_working_directory(telemetry_dire
         ("fleet.availability=2", "at `fleet.availability`"),
         ("fleet.events=[{", "not valid TOML"),
         ("seed.value=1", "seed is not a table"),
+        ("days=\udcff", "is not UTF-8"),
     ],
 )
 def test_invalid_override_is_named(override, message):

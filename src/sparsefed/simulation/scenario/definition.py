@@ -330,6 +330,8 @@ def _normalize_document(value: Any, key: str = "") -> Any:
 
 def _apply_override(document: dict[str, Any], override: str) -> None:
     """A value that is not TOML is a string. A path is relative to the working directory."""
+    if override.encode(errors="replace").decode() != override:
+        raise InputError(f"{override!r} is not UTF-8 text")
     key, separator, text = override.partition("=")
     *table_names, name = names = [normalize_name(part) for part in key.split(".")]
     if not (separator and all(names) and text.strip()):
