@@ -70,5 +70,5 @@ def test_error_of_the_process_reaches_the_shard():
     device, evaluations = FakeDevice((np.zeros(3, np.float32), 3)), EvaluationQueue(SETUP, None)
     evaluations.add_device(device)
     evaluations.evaluate_devices(0.5)
-    with pytest.raises(Exception, match=r"evaluator failed|weights"):
+    with pytest.raises(Exception, match=r"one evaluator process failed|weights"):
         evaluations.finish_evaluations()

@@ -99,7 +99,7 @@ def test_crash_of_a_shard_ends_a_simulation(tmp_path):
     with run_in_own_group("simulate", scenario, "--output-directory", tmp_path) as process:
         wait_for_line(process, "Training")
         errors = end_command(process, lambda _: find_shard(process).kill())
-    assert "a shard exited with status -9" in errors
+    assert "one shard process exited with status -9" in errors
     assert not list(tmp_path.glob("cluster*"))
 
 

@@ -112,7 +112,7 @@ class WorkerPool:
         except (EOFError, OSError):
             process = self._processes[worker]
             process.join()
-            message = f"a {self._role} exited with status {process.exitcode}"
+            message = f"one {self._role} process exited with status {process.exitcode}"
             raise ChildProcessError(message) from None
 
 
@@ -144,5 +144,5 @@ def _serve_requests(
             except (InputError, OSError) as error:
                 response = error
             except Exception:
-                response = RuntimeError(f"a {role} failed:\n{traceback.format_exc()}")
+                response = RuntimeError(f"one {role} process failed:\n{traceback.format_exc()}")
             connection.send(response)
