@@ -62,13 +62,20 @@ def test_readable_private_key_is_refused(cluster):
     assert "has mode 644" in read_node_error(cluster)
 
 
-def test_secrets_may_be_readable_by_the_group_of_the_node(cluster):
+@pytest.mark.parametrize("mode", [0o440, 0o660])
+def test_secrets_may_have_the_modes_that_kubernetes_sets_for_the_group(cluster, mode):
     for path in cluster.config.directory.rglob("*"):
         if path.is_file() and path.stat().st_mode & 0o777 == 0o600:
-            path.chmod(0o440)
+            path.chmod(mode)
 
     with cluster:
-        assert cluster.config.operator_token_path.stat().st_mode & 0o777 == 0o440
+        assert cluster.config.operator_token_path.stat().st_mode & 0o777 == mode
+
+
+def test_secret_that_the_group_of_the_node_can_execute_is_refused(cluster):
+    cluster.config.secret_path.chmod(0o670)
+
+    assert "has mode 670" in read_node_error(cluster)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file to another group")

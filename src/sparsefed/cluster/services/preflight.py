@@ -76,13 +76,16 @@ def _check_credentials(node: Node) -> None:
 
 
 def _check_secret_mode(path: Path) -> None:
-    """Kubernetes gives a Secret's files to root, and to a supplementary group of the process."""
+    """Kubernetes gives files to a supplementary group of the process.
+
+    It sets the mode 440 in a Secret, and 660 at each mount of a writable volume.
+    """
     status = path.stat()
     is_own_group = status.st_gid in (os.getegid(), *os.getgroups())
-    if status.st_mode & (stat.S_IRWXO if is_own_group else stat.S_IRWXO | stat.S_IRWXG):
+    if status.st_mode & (stat.S_IRWXO | (stat.S_IXGRP if is_own_group else stat.S_IRWXG)):
         raise InputError(
             f"{path} holds a secret but has mode {stat.S_IMODE(status.st_mode):o} and group "
-            f"{status.st_gid}; it must be 600, or 640 with a group of the node's user"
+            f"{status.st_gid}; it must be 600, or at most 660 with a group of the node's user"
         )
 
 
