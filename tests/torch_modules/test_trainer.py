@@ -34,16 +34,11 @@ def get_batch():
     return inputs, inputs.sum(1, keepdim=True)
 
 torch.set_num_threads(1)
+torch.manual_seed(0)
 module = nn.Sequential(nn.Linear(4, 32), nn.ReLU(), nn.Linear(32, 1))
 with sparsefed.open_agent(pathlib.Path(sys.argv[1])) as agent:
     sparsefed.run_agent(agent, ModuleTrainer(module, get_batch))
 """
-
-
-@pytest.fixture(autouse=True)
-def use_one_seeded_thread():
-    torch.set_num_threads(1)
-    torch.manual_seed(0)
 
 
 def create_module(hidden_size=32):
