@@ -30,6 +30,29 @@ These stay, because the stricter assertion would contradict another promise:
 | `test_model_with_other_columns_keeps_the_common_ones` | It required 100 rows without a target before the file's, which were [a false gap](bugs/history-of-other-read-options.md) | `test_model_with_a_new_target_keeps_a_shared_feature`: the feature is restored from the target's first row on, and all its values stay stored |
 | `test_remnant_of_a_trained_fleet_publishes_nothing_for_a_week` | Its devices all return in one round, and are next due a period of 17.1 rounds later. The first 16 rounds so have 1 or 7 versions, not over 8 | Each of the 16 rounds after that period publishes a version |
 
+## Listed after 0.3.1
+
+A model compared each listed test with its text in 0.3.0. These have the old assertion again:
+
+| Test | Now |
+|---|---|
+| `test_history_stays_only_at_the_same_site` | `test_history_is_deleted_only_by_a_move` has its four cases with the same results, and two for a rename |
+| `test_mass_reconciles_across_reboots_with_a_deflated_residual` | 1.2 bytes a parameter for the frames' data. The file has 1.222, with the parity and the padding that 0.3.0 lacked |
+| The fixture of the renumbered unit | It reconciles the mass of both runs |
+
+These cannot:
+
+| Test | Why the old assertion cannot return | What is checked instead |
+|---|---|---|
+| `test_update_of_the_smallest_tier_writes_under_125_kilobytes_across_a_rewrite` | It held because the change was rounded, which lost mass. The test's changes have an entropy of 1.02 MB each, and cost 1.18 MB | A fifth more than the entropy, and again an absolute limit: 1.2 MB |
+| `test_jump_of_any_duration_*`, `test_training_goes_on_through_jumps_*` | After a jump, a day cannot both end at the next midnight and last 24 hours. The old tests [allowed or required the early renewal](bugs/wrong-clocks-renew-budget.md) | No early renewal, and at most one long day for the jump and one for its correction. `test_day_ends_at_midnight` has the old end of the second test, without a jump |
+| `test_page_names_the_lost_nodes_and_recovers` | Without a quorum, [a token cannot be verified](bugs/cached-revoked-token.md), and gets no table of nodes | The first lost node is `unreachable` in the table, and the outage page names both |
+| `test_version_increases_if_a_restore_renumbers_a_unit` | The unit now keeps its state, so it forecasts with its old version until it joins the new epoch | The version never decreases, and ends higher |
+| `test_voter_is_not_ready_without_a_recent_check_of_its_member` | A slow node or a slow quorum has another reason, and load decides which comes first | The same assertion, with those two states disabled |
+
+The other five are in the tables above and below. Of the ten removed test functions, three were replaced by tests in this section, one by
+the test of the entropy, and five tested the rounding. The tenth demanded a loss after a flipped bit, which the parity now repairs.
+
 ## Assertions near a limit that varies
 
 A model logged both sides of each inequality in two runs on busy cores, and repeated the tests with a small margin.

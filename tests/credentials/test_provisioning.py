@@ -177,6 +177,7 @@ def renumbered_agents(tmp_path_factory):
         with pytest.raises(EnrollmentChanged):
             earlier.train_once()
         later.run_until("saved")
+        later.check_mass(earlier)
     return earlier, later
 
 

@@ -62,7 +62,7 @@ def test_mass_reconciles_after_a_power_loss_at_any_write(contacts):
 def test_dense_changes_write_under_a_fifth_more_than_their_entropy_across_rewrites():
     agent = create_trained_agent(70, create_square_manifest(1224))
     entropy_bytes = sum(map(compute_entropy_bytes, agent.observer.changes.values()))
-    assert agent.storage.written_bytes["update"] < 1.2 * entropy_bytes
+    assert agent.storage.written_bytes["update"] < min(1.2 * entropy_bytes, 70 * 1_200_000)
     agent.observer.assert_mass_reconciles(reboot(agent).updates)
 
 

@@ -1,6 +1,7 @@
 """The agent's residual, shells and state files, without a coordinator."""
 
 import dataclasses
+import io
 import weakref
 
 import numpy as np
@@ -13,6 +14,7 @@ from sparsefed.compression.codec import encode_dense, encode_sparse, inspect_upd
 from sparsefed.compression.update import Compression
 from sparsefed.device.agent import Agent
 from sparsefed.device.service import open_agent
+from sparsefed.device.state.parity_frames import BLOCK_BYTES, read_frames
 from sparsefed.device.state.storage import DirectoryStorage
 from sparsefed.model.fixed_point import SCALE
 from sparsefed.model.weights import compute_shell_checksum, compute_weights
@@ -145,8 +147,10 @@ def test_mass_reconciles_across_reboots_with_a_deflated_residual():
         train(agent, scale=5e-5, nonzero_count=110_000)
         deliver_verdict(agent, verdict)
         agent = reboot(agent)
-    # The last update and the parity are part of the file.
-    assert 1_100**2 < len(agent.storage.files["update"]) < 1.225 * 1_100**2
+    content = agent.storage.files["update"]
+    data_bytes = sum(len(frame.data) for frame in read_frames(io.BytesIO(content), BLOCK_BYTES))
+    assert 1_100**2 < data_bytes < 1.2 * 1_100**2
+    assert len(content) < 1.225 * 1_100**2  # With the parity and the padding of the blocks.
     agent.observer.assert_mass_reconciles(agent.updates)
 
 

@@ -156,8 +156,9 @@ def test_page_names_the_lost_nodes_and_recovers(tmp_path):
         open_dashboard(cluster, PHONE_WIDTH, expected_errors=LOAD_ERRORS) as page,
     ):
         first, *others = cluster.cluster.nodes.values()
-        for node in others:
-            node.kill()
+        others[0].kill()
+        wait_for_text(page, f"#nodes tr:has-text('{others[0].name}') td", "unreachable")
+        others[1].kill()
         expected = f"no quorum: waiting for {others[0].name}, {others[1].name}"
         wait_for_text(page, "#health.critical", expected)
         assert page.reload().status == 503

@@ -35,15 +35,19 @@ class RecordingAgent(sparsefed.Observer):
             self._agent = agent
             sparsefed.run_agent(agent, self)
 
-    def check_mass(self):
-        """Assert produced = residual + acknowledged, for an agent without a pending update."""
+    def check_mass(self, *predecessors):
+        """Assert produced = residual + acknowledged, for an agent without a pending update.
+
+        The `predecessors` have recorded earlier runs in the same directory.
+        """
         with sparsefed.open_agent(self.directory) as agent:
             assert agent.updates.pending is None
             mass = agent.updates.read_residual()
-        for payload in self.acknowledged_payloads.values():
-            add_payload(mass, payload)
-        for change in self._changes:
-            mass[: len(change)] -= change
+        for recorder in (*predecessors, self):
+            for payload in recorder.acknowledged_payloads.values():
+                add_payload(mass, payload)
+            for change in recorder._changes:
+                mass[: len(change)] -= change
         assert not mass.any()
 
     def train(self, weights, shell_count, step_count, learning_rate, seed, should_continue):
