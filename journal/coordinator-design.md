@@ -113,3 +113,18 @@ SQLite keeps every key and revision in two tables. An etcd watch only wakes a lo
 A backup reads device records, then the head, then segments and blobs, while a hold keeps them from garbage
 collection. A restore deletes the control record first, so that nothing is served, and writes it last with
 a new epoch.
+
+## Rules and constants in 0.4.0
+
+At the end of a slot, or once its whole cohort is acknowledged, the leader publishes or
+aborts. If the next cohort is already training by then, the version usually stays open for
+one more round, so that those devices lose nothing.
+
+A gateway writes each batch of payloads as a **segment** to as many adjacent nodes as there are voters, and to a
+majority of the voters, whose copies it waits for. The leader adds the
+segments that it holds while they arrive. In a larger cluster, a few other nodes each send it a **partial sum** of the
+rest, whose size does not depend on the number of updates. If one fails, the leader adds those segments itself.
+
+A device reports the version of each shell, and the gateway answers with differences, narrowest shell first. An outer
+shell gets only the bytes that the inner ones do not need for the rest of the day, so a new or stale device forecasts
+and trains at a narrow width while it widens. Downloads resume at any offset, on any gateway.

@@ -53,3 +53,13 @@ shares, 1.10. The margin is 3, because a device must not be worse than persisten
 | The last hours differ from the days before | A running agent uses shares with a half-life of 24 rows. Frozen evaluations do not |
 | The last day's load was smaller than its predicted changes, as in a closure | The forecast shrinks toward persistence |
 | It was below 0.3% of the default scale, or has never changed | Persistence |
+
+## Rules and constants in 0.4.0
+
+One row in nine is never trained on, and the errors on those rows set each forecast's share. During a closure or on an
+idle link, the forecast moves toward persistence until the load returns. A device whose error is in a few bursts uses little of
+what the fleet has trained, until that is significantly better. This limits the harm of a bad model, but does not make
+every device better than its regression.
+
+A device with fewer than 288 usable rows relies mainly on the model, which the fleet also trains for such short
+histories.

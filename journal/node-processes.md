@@ -44,3 +44,8 @@ The first version searched once per connection, which held up healthy connection
 the majority side lost its quorum too. The second missed gRPC, whose sockets are IPv6 even for IPv4
 addresses, so the isolated node still read from the other members. Now one search covers all open
 connections and both socket tables.
+
+## Rules and constants in 0.4.0
+
+A process whose event loop has not run for 60 s, or an etcd that has used no CPU time for as long, is restarted too, unless it
+waits for a disk. The log has `process_hung`.

@@ -28,3 +28,11 @@ file behind a run without versions. Every call therefore converts exceptions int
 It uses the simulator's predictor and recorder. It reads only the sampled files, so its time does not
 grow with the directory. With an export of 0.1.0 and Wi-Fi traffic, on two cores of a busy machine:
 1.9 s for 4 files, 16 s for 100, and 25 s for 256 of 40,000.
+
+## Rules and constants in 0.4.0
+
+A model below 15,000 parameters needs `--daily-bytes`. `init` and `replace-model` refuse one whose checkpoint exceeds
+1 GiB: it has 9 bytes per parameter (12 with an `index_limit` above 127), 4 more for each parameter of the narrowest
+width, and up to 16 MiB. A single width thus allows about 80,000,000 parameters.
+
+A forked process has the lock only once it calls `run_agent`, which raises `InputError` if another agent has taken it, or if another process has run one since `open_agent`.

@@ -232,3 +232,6 @@ A model is *new* for the first 100 versions of a cluster, a replacement or a `ro
 worse than persistence, and `status` has only a notice. A new forecaster may instead be worse than the regression, but not than both.
 Your own model can raise the alert while it learns from random weights: if its error ratio is falling, wait for the alert to end.
 Reports on a version that has not been published are ignored.
+
+A quarantined device sends a probe update in one of 8 turns, which is applied like any other. Three normal probes end
+the quarantine. In a large fleet, a device without turns probes whenever its time in quarantine has about doubled.

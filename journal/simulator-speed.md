@@ -219,3 +219,7 @@ the built-in forecaster while the rounds continue.
 
 - A window starts up to 2,048 contacts at once, or 8 for each shard if that is more. If they saturate the nodes' links, requests wait or
   are repeated, which costs real time.
+
+Leases and request timeouts use real time. When a request fails because of the cluster, the device's
+shard waits in real time until the cluster answers, so an outage of seconds does not cost simulated
+days.

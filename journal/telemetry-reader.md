@@ -174,3 +174,10 @@ behaves like a counter. With a name such as `rx_bytes`, four rising rows suffice
 
 The first rows that have only one reading decide a format. They must be among the file's first 32,768 cells.
 A running agent stores these decisions.
+
+An inventory has the columns `device_id`, `site` and `tier`. Other columns and repeated rows are ignored. `hostname`,
+`name` or an unnamed first column can hold the ID, `location` the site and `memory_mb` the tier, also as `256 MB`. IDs
+and sites are case-sensitive printable text of at most 80 bytes. These are errors: two columns that may be the ID; one
+name with several MAC addresses or serial numbers; a later header with another order of columns; a row
+that may be commented out, such as `#ap-5,oslo,256`; and values that a spreadsheet has damaged, such as `1.22334E+11` or
+`#REF!`.
