@@ -35,7 +35,8 @@ def _estimate_threshold(values: NDArray[Any], count: int) -> float:
     if rank <= 0:
         return 0
     threshold: float = np.partition(sample, rank)[rank].item()
-    return threshold
+    # Small integers have many ties. Without those, too few values often exceed the threshold.
+    return max(threshold - 1, 0) if values.dtype.kind in "iu" else threshold
 
 
 def _select_above(values: NDArray[Any], count: int, threshold: float) -> NDArray[np.int64]:
