@@ -8,6 +8,7 @@ is added to the first layer at its newest position.
 """
 
 import math
+import threading
 from collections.abc import Mapping
 from dataclasses import dataclass
 
@@ -176,11 +177,18 @@ def _multiply_matrices(left: Floats, right: Floats, product: Floats) -> None:
 
 
 def _update_kernel(kernel: Floats, output_steps: Floats, inputs: Floats) -> None:
+    # In the smallest tier, a new array for each part would be mapped, and cost its page faults.
+    parts, thread_state = _list_row_chunks(kernel, 1), threading.local()
+
     def update_rows(rows: slice) -> None:
-        change = output_steps[rows] @ inputs.T
+        if not hasattr(thread_state, "buffer"):
+            shape, dtype = kernel[parts[0]].shape, np.result_type(output_steps, inputs)
+            thread_state.buffer = np.empty(shape, dtype)
+        steps = output_steps[rows]
+        change = np.matmul(steps, inputs.T, out=thread_state.buffer[: len(steps)])
         _subtract_clipped(kernel[rows], change, len(change) / len(kernel))
 
-    process_parts(update_rows, _list_row_chunks(kernel, 1))
+    process_parts(update_rows, parts)
 
 
 def _subtract_clipped(weights: Floats, change: Floats, tensor_share: float) -> None:
