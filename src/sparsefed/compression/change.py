@@ -10,7 +10,7 @@ import zlib
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.compression.codec import add_payload, encode_dense
+from sparsefed.compression.codec import add_payload_prefix, encode_dense
 
 CHANGE_NORM_LIMIT = 0.13
 """Of the forecaster's change. Near the norm bound, unusual traffic would look like a fault."""
@@ -36,22 +36,26 @@ def limit_nonzero_count(size: int, parameter_count: int) -> int:
 
 
 def encode_change(values: NDArray[np.int32]) -> bytes:
-    if np.count_nonzero(values) < _MAXIMUM_PAYLOAD_DENSITY * len(values):
-        return b"\0" + encode_dense(values)
+    nonzero_count = np.count_nonzero(values)
+    if nonzero_count < _MAXIMUM_PAYLOAD_DENSITY * len(values):
+        return b"\0" + (encode_dense(values) if nonzero_count else b"")
     return _encode_planes(values)
 
 
-def decode_change(data: bytes, size: int) -> NDArray[np.int32]:
+def add_change(target: NDArray[np.int32], data: bytes, size: int) -> None:
+    """Add the encoded change of `size` values to `target`, as far as `target` holds it."""
     if data[0]:
-        return _decode_planes(data)
-    values = np.zeros(size, np.int32)
-    add_payload(values, data[1:])
-    return values
+        target += _decode_planes(data)[: len(target)]
+    else:
+        add_payload_prefix(target, data[1:], size, 1)
 
 
 def _encode_planes(values: NDArray[np.int32]) -> bytes:
-    codes = ((values << 1) ^ (values >> 31)).view(np.uint32)
-    plane_count = max((int(codes.max()).bit_length() + 7) // 8, 1)
+    largest_code = max(2 * int(values.max()), -2 * int(values.min()) - 1)
+    plane_count = max((largest_code.bit_length() + 7) // 8, 1)
+    codes = values.astype(_get_code_dtype(plane_count))
+    codes += codes
+    codes ^= -(values < 0).astype(codes.dtype)
     # A search for repeated strings is slow, and finds none in noise.
     compressor = zlib.compressobj(strategy=zlib.Z_RLE)
     parts = [bytes([plane_count])]
@@ -61,11 +65,19 @@ def _encode_planes(values: NDArray[np.int32]) -> bytes:
     return b"".join([*parts, compressor.flush()])
 
 
-def _decode_planes(data: bytes) -> NDArray[np.int32]:
+def _decode_planes(data: bytes) -> NDArray[np.signedinteger]:
     planes = np.frombuffer(zlib.decompress(data[1:]), np.uint8).reshape(data[0], -1)
-    codes = planes[-1].astype(np.uint32)
+    codes = planes[-1].astype(_get_code_dtype(len(planes)))
     for plane in planes[-2::-1]:
         codes <<= 8
         codes |= plane
-    values: NDArray[np.int32] = (codes >> 1).view(np.int32) ^ -(codes & 1).view(np.int32)
+    sign_masks = -(codes & 1)
+    codes >>= 1
+    codes ^= sign_masks
+    values: NDArray[np.signedinteger] = codes.view(f"i{codes.itemsize}")
     return values
+
+
+def _get_code_dtype(plane_count: int) -> np.dtype[np.unsignedinteger]:
+    """Most chunks have one plane. In the smallest tier, a wider temporary costs page faults."""
+    return np.min_scalar_type((1 << 8 * plane_count) - 1)

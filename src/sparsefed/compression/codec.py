@@ -27,6 +27,7 @@ __all__ = [
     "CodecError",
     "UpdateSummary",
     "add_payload",
+    "add_payload_prefix",
     "decode_blocks",
     "encode_dense",
     "encode_sparse",
@@ -93,6 +94,16 @@ def add_payload(target: IntegerArray, payload: Buffer, sign: int = 1) -> None:
     for indices, values in decode_blocks(payload, len(target)):
         values *= sign
         target[indices] += values.astype(target.dtype, copy=False)
+
+
+def add_payload_prefix(target: NDArray[np.int32], payload: bytes, size: int, factor: int) -> None:
+    """Add `factor` times a payload's vector of `size` values, as far as `target` holds it."""
+    for indices, values in decode_blocks(payload, size):
+        count = np.searchsorted(indices, len(target))
+        values *= factor
+        target[indices[:count]] += values[:count].astype(np.int32)
+        if count < len(indices):
+            return
 
 
 def inspect_update(payload: Buffer, size: int) -> UpdateSummary:

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.compression.codec import decode_blocks
+from sparsefed.compression.codec import add_payload_prefix
 from sparsefed.device.state.residual_frames import add_frames, encode_frames, list_chunks
 from sparsefed.device.state.state_files import read_state, write_state
 from sparsefed.device.state.storage import StateStorage
@@ -47,15 +47,6 @@ class _LogEntry:
     was_previous_refused: bool
     change: _RoundedChange
     payload: bytes
-
-
-def add_payload_prefix(target: NDArray[np.int32], payload: bytes, size: int, factor: int) -> None:
-    """Add `factor` times a payload's vector of `size` values, as far as `target` holds it."""
-    for indices, values in decode_blocks(payload, size):
-        count = np.searchsorted(indices, len(target))
-        target[indices[:count]] += (factor * values[:count]).astype(np.int32)
-        if count < len(indices):
-            return
 
 
 class UpdateFile:

@@ -15,13 +15,13 @@ from typing import BinaryIO, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.compression.change import decode_change, encode_change
-from sparsefed.compression.codec import decode_blocks
+from sparsefed.compression.change import add_change, encode_change
+from sparsefed.compression.codec import add_payload_prefix, decode_blocks
 from sparsefed.device.state.parity_frames import BLOCK_BYTES, encode_blocks, read_frames
 from sparsefed.device.state.residual_frames import list_chunks
 from sparsefed.device.state.state_files import UPDATE_LOG_FORMAT_VERSION, encode_first_frame
 from sparsefed.device.state.storage import StateStorage
-from sparsefed.device.state.update_file import UPDATE_FILE_NAME, UpdateRecord, add_payload_prefix
+from sparsefed.device.state.update_file import UPDATE_FILE_NAME, UpdateRecord
 from sparsefed.protocol.binary import DecodeError, decode_record, encode_record
 
 # Each update replays the log, so a longer one saves flash writes and costs processor time.
@@ -213,7 +213,7 @@ def _encode_records(records: Iterable[_FrameRecord]) -> Iterator[bytes]:
 def _add_change(target: NDArray[np.int32], record: _FrameRecord) -> None:
     for chunk, data in zip(list_chunks(record.stop - record.start), record.chunks, strict=True):
         if len(values := target[chunk]):
-            values += decode_change(data, chunk.stop - chunk.start)[: len(values)]
+            add_change(values, data, chunk.stop - chunk.start)
 
 
 def _read_record(file: BinaryIO, offset: int) -> _FrameRecord:
