@@ -3,11 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
+from sparsefed.access_point.fault_log import FaultLog
 from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings
 from sparsefed.coordinator.fleet.records import Clock
 from sparsefed.device import meter
 from sparsefed.operations.backup.transfer import restore_backup
+from sparsefed.protocol.faults import DeviceFault
 from sparsefed.units import SECONDS_PER_DAY
 from tests.support.backups import lose_all_disks
 from tests.support.devices.model_fleet import HOURLY, DriftTrainer
@@ -31,6 +33,12 @@ def restore_cluster(fleet, path, **changes):
 def get_added_directory(device):
     (directory,) = (device.directory / "state" / "models").iterdir()
     return directory
+
+
+def test_fault_of_an_added_model_is_logged_with_its_name(caplog):
+    for name in "default", "second":
+        FaultLog(lambda: 0.0, name).record_fault(DeviceFault.OUTPUT, "cause", "text")
+    assert caplog.messages == ["fault output: text", "model second: fault output: text"]
 
 
 def test_pause_and_resume_concern_all_models_unless_they_name_one(create_fleet):

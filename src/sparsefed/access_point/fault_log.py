@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable
 
 from sparsefed.forecasting.cleaning.cleaner import ValueFault
 from sparsefed.protocol.faults import DeviceFault, list_fault_names
+from sparsefed.protocol.models import DEFAULT_MODEL_NAME
 from sparsefed.telemetry.measurements import format_timestamp
 from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
 
@@ -16,8 +17,9 @@ _logger = logging.getLogger(__name__)
 
 
 class FaultLog:
-    def __init__(self, get_uptime: Callable[[], float]) -> None:
+    def __init__(self, get_uptime: Callable[[], float], model_name: str) -> None:
         self._get_uptime = get_uptime
+        self._prefix = "" if model_name == DEFAULT_MODEL_NAME else f"model {model_name}: "
         self._last_uptimes: dict[tuple[DeviceFault, str], float] = {}
         self._end_times: dict[tuple[DeviceFault, str], float] = {}
 
@@ -31,7 +33,7 @@ class FaultLog:
         """Record a fault that is present now. `cause` distinguishes faults of one kind."""
         now = self._get_uptime()
         if now - self._last_uptimes.get((kind, cause), -math.inf) > _REPEAT_SECONDS:
-            _log_fault(kind, message)
+            self._log_fault(kind, message)
         self._last_uptimes[kind, cause] = now
 
     def clear_fault(self, kind: DeviceFault) -> None:
@@ -48,10 +50,10 @@ class FaultLog:
             known_end_time = self._end_times.get(key, -math.inf)
             if fault.start_time > known_end_time:
                 start, end = format_timestamp(fault.start_time), format_timestamp(fault.end_time)
-                _log_fault(fault.kind, f"{name}: column {fault.column!r} from {start} to {end}")
+                message = f"{name}: column {fault.column!r} from {start} to {end}"
+                self._log_fault(fault.kind, message)
             if fault.end_time > known_end_time:
                 self._end_times[key], self._last_uptimes[key] = fault.end_time, self._get_uptime()
 
-
-def _log_fault(kind: DeviceFault, message: str) -> None:
-    _logger.warning("fault %s: %s", *list_fault_names(kind), message)
+    def _log_fault(self, kind: DeviceFault, message: str) -> None:
+        _logger.warning("%sfault %s: %s", self._prefix, *list_fault_names(kind), message)

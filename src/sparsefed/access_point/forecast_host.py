@@ -65,7 +65,7 @@ class ForecastHost(Host):
         model_name: str = DEFAULT_MODEL_NAME,
     ) -> None:
         self._config = config = ForecasterConfig.from_manifest(agent.manifest)
-        self._fault_log = FaultLog(self.get_uptime)
+        self._fault_log = FaultLog(self.get_uptime, model_name)
         row_source = open_row_source(telemetry, read_options, config.columns, agent.storage, self)
         row_limit = compute_row_limit(agent.credential.tier, len(config.columns))
         self.source = source = RowFeed(
