@@ -35,6 +35,9 @@ def test_agent_trains_both_models_and_forecasts_with_both_after_an_offline_resta
         command = *SPARSEFED, "device", directory, "--telemetry", telemetry_path
         command += "--forecast-file", forecast_path
         with start_process(*command) as process, cluster.create_operator_client() as client:
+            # On a loaded machine, the default model's training can take every round's time.
+            wait_until(lambda: client.get_status().version >= 2)
+            client.update_settings(paused=True)
             wait_until(lambda: client.select_model("clients").get_device("ap").version)
             wait_until(lambda: min(model.version for model in client.list_models()) >= 2)
             process.terminate()
