@@ -76,6 +76,8 @@ class Upgrade:
         first = self._nodes[0]
         with self._check_step("the commands change the cluster"):
             self._run_commands()
+        with self._check_step("features that the agents lack are switched on"):
+            self._enable_features()
         with self._check_step("all crash, and one returns with its disk from before the upgrade"):
             self._inject_fault("restore_old_disk_and_kill_all", [first])
         with self._check_step("the agents are upgraded"):
@@ -113,6 +115,13 @@ class Upgrade:
         run_command("rollback", self._deployment.recorder.branches[-1].head, "--allow-below-quorum")
         run_command("backup", "--output", path)
         run_command("restore", path, "--verify-only")
+
+    def _enable_features(self) -> None:
+        run_command, head = self._deployment.run_command, self._deployment.get_status()["version"]
+        run_command("configure", "--site=metered", "--daily-bytes=auto")
+        run_command("add-model", "clients", "--target-column=client_count", "--budget-share=0.2")
+        run_command("configure", "--control-share=0.5", "--minimum-update-count=2", "--gate=on")
+        run_command("configure", "--pin-version", head)
 
 
 def restart_node(node: LocalNode, python: str) -> None:
