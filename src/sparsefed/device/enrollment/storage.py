@@ -29,7 +29,7 @@ class EnrollmentStorage:
     def overwrite(self, name: str, data: bytes) -> None:
         self._select_storage(name).overwrite(name, data)
 
-    def append(self, name: str, data: bytes) -> None:
+    def append(self, name: str, data: bytes | bytearray) -> None:
         self._select_storage(name).append(name, data)
 
     def delete(self, name: str) -> None:

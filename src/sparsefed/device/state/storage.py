@@ -31,7 +31,7 @@ class StateStorage(Protocol):
         A second copy may follow at COPY_OFFSET. A crash can then tear one of the two.
         """
 
-    def append(self, name: str, data: bytes) -> None:
+    def append(self, name: str, data: bytes | bytearray) -> None:
         """Append to an existing file. A crash may leave any prefix or any pages of `data`."""
 
     def delete(self, name: str) -> None:
@@ -74,7 +74,7 @@ class DirectoryStorage:
             self.replace(name, [block, block])
         self._intact_names.add(name)
 
-    def append(self, name: str, data: bytes) -> None:
+    def append(self, name: str, data: bytes | bytearray) -> None:
         path = self.directory / name
         size = path.stat().st_size
         try:
@@ -124,7 +124,7 @@ class MemoryStorage:
     def overwrite(self, name: str, data: bytes) -> None:
         self.replace(name, [data])
 
-    def append(self, name: str, data: bytes) -> None:
+    def append(self, name: str, data: bytes | bytearray) -> None:
         self.files[name] = self.files.get(name, b"") + data
 
     def delete(self, name: str) -> None:

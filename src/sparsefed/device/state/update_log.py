@@ -109,7 +109,8 @@ class UpdateLog:
 
     def append_entry(self, entry: bytearray, commit: Commit) -> None:
         # The pages of one append can land in any order, and a commit needs its whole change.
-        self._storage.append(UPDATE_FILE_NAME, bytes(entry))
+        self._storage.append(UPDATE_FILE_NAME, entry)
+        entry.clear()  # Beside the frames that follow, it would set the smallest tier's peak RSS.
         blocks = _encode_records([_FrameRecord(self._entry_count, commit=commit)])
         self._storage.append(UPDATE_FILE_NAME, b"".join(blocks))
         self._read_entries(self._file_bytes)

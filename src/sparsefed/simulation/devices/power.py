@@ -68,7 +68,7 @@ class InterruptibleStorage(MemoryStorage):
         super().replace(name, chunks)
         self._power.check_power()
 
-    def append(self, name: str, data: bytes) -> None:
+    def append(self, name: str, data: bytes | bytearray) -> None:
         for half in (data[: len(data) // 2], data[len(data) // 2 :]):
             self._power.check_power()
             super().append(name, half)
