@@ -54,7 +54,8 @@ counts, and a shadow that is scored at each contact. It also runs about four tim
 The wrong guess was that scoring is the peak. Sampling the stack showed 61 to 62 MB there. The peak is training, and it was 1.5 MB higher in those contacts
 that began while a calibration was suspended with its inputs. The second to last row did not show a gain by itself: runs differ by more than 1 MB.
 The margin is under 1 MB. With `--interval-seconds 60` and 2 columns, the peak was 60.9 MB, and 63.5 with `--rollout`. With the streamed kernels and `--rollout`, it was
-62.0 and 62.7, and with 10 columns 63.4 (63.2 with 5-minute rows).
+62.0 and 62.7, and with 10 columns 63.4 (63.2 with 5-minute rows). Those few runs misled: 4 of the next 13 with 10 columns peaked at 64.0 to 64.5. The streamed forecast took at most 62.4.
+The peak was the update log's entry, which was copied for its append. Without that copy, and with that hour's smaller temporaries in the log's replay, six runs took 61.5 to 62.7.
 
 The 512 MB tier holds two slices while it trains. It peaked at 252 MB with 2 columns, and at 217 MB with 10 once the heap was trimmed before each slice (one run each).
 
