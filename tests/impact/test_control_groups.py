@@ -85,6 +85,7 @@ def test_replacement_by_an_own_model_ends_the_control_groups(cluster):
     devices = enroll_devices(cluster)
     cluster.read_output("configure", "--control-share", 0.9)
     replace_model(cluster.client, operated_cluster.MANIFEST, None, {}, True)
+    cluster.cluster.wait_until_ready()  # The gateway restarts with the new model.
     replies = [check_in(device) for device in devices]
     assert {(reply.identity, reply.serving, reply.impact_group) for reply in replies} == {
         (None, None, 0)
