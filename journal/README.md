@@ -31,6 +31,7 @@ the matching entry, under "Rules and constants in 0.4.0". [`bugs/`](bugs) has on
 - [One surge threshold for the fleet](fleet-threshold.md)
 - [Quarantine](quarantine.md)
 - [Manifests of standard layers](standard-layers.md)
+- [PyTorch modules in ten lines](pytorch-modules.md)
 - [What the fixes of 0.3.1 cost in gain](gain-after-fixes.md)
 
 ## Telemetry and the width

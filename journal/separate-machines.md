@@ -178,3 +178,25 @@ One machine cannot give the nodes cores and disks of their own, a network, or a 
 1. Do three nodes of 4 cores serve 10,000,000 devices at 3,000 contacts/s over a network, through a power loss?
 2. Do 9 nodes serve 2.5 times the contacts of 3?
 3. When a fifth of 10,000,000 devices boot at once and the leader is killed, how soon are they current, and what do the others lose?
+
+The nodes had 4 cores, and the load hosts 8. [Performance](../docs/performance.md#ten-million-devices) has the results. One run each.
+
+**1. Not quite.** Before the fault, 21 of 45 rounds had both p99 under 1 s, with a median check-in of 0.3 to 0.5 s. A node's processes used 1.6 to 1.7 cores,
+its tunnel about 0.6, and its host took 0.3 to 1.1. The four worst rounds, at 5 to 9 s, were not explained. The run had no table checkpoint.
+
+- Its data did not fit the disk that loses unsynced writes, so the power loss was a kill and a deleted table. The run with 1,000,000 devices had real ones.
+- The two other nodes could not carry the load, which that load generator still sent to only one of them. The backlog did end by itself.
+  Three nodes of this size thus have no room for a failure at 3,000 contacts/s. A real fleet of that size makes 560.
+- One load host, which lost half of its time to its host, never caught up and timed out. Without its file, the sums cannot be verified.
+- etcd had up to 543 MiB, from the enrollment's change entries. After that fix, it had at most 84 MiB at 1,770 contacts/s.
+- Enrolling is a chain of round trips on one controller, and takes 950 to 970 s here, against 396 s on one machine.
+
+**2. No: 1.4 to 1.8 times.** Measuring the capacity by overload **failed**: three nodes that were offered 5,500 contacts/s served about 1,000. Each tunnel process
+was at 90% of a core with the retries' packets, and the gateways at 60%. Nine nodes served 5,300 of 7,500. Their gateways took 2.2 ms a contact instead of 1.2,
+because each node applies every write (14% of a gateway), and because shed attempts cost handshakes. The voters were 16 to 19% idle, and the others 29 to 40%.
+A rate between 3,000 and 5,300 without retries was not tried, so the capacity of nine may be higher.
+
+**3. Yes.** The recovery time is the announced spread of 1,333 s, plus the boots. The nodes were a third idle at 2,000 contacts/s. The killed leader was ready 11 s after
+its start. The p99 of the next 10 s was 2.0 s, and 3.1 s over the whole run.
+
+At 1,000 contacts/s the median check-in took 0.5 s, which is longer than at 3,000, because small batches wait for the whole [pacing](batch-pacing.md) delay.

@@ -86,9 +86,37 @@ did not change. The gain was 12.8%, and the audit found no violation and no gap.
   took 51 ms a check-in here, against 32 ms in the first run, although [they became cheaper](row-cost.md) in isolation. That is not explained.
   The merge took 0.70 s, against 0.50 s, so its faster kernel does not show at 1,600 updates of the inner shell.
 
+## At `2a34b984`, with three nodes and with nine
+
+This commit evaluates in a child process, and shares one fit between a report and a training. Both runs used the same hosts, which took 5 to 12% of the nodes' time.
+**Three nodes took 492 s, against a limit of 135 s** (67 s of CPU and 68 s of merges). **Nine took 394 s, against 151 s** (84 s of merges): 3.6 and 2.6 times.
+The CPU time omits the evaluating child. The aim of twice the limit is missed, and both runs are slower than the last one, whose hosts were better.
+
+| Phase | Nodes | Half, s | 90%, s | Last, s | Then, until the next step | Shards' time up to the 90% | Why the last was last |
+|---|---|---|---|---|---|---|---|
+| 54 rounds | 3 | 227 | 281 | 351 | 81 s, mostly merging | 23% computing, 53% waiting for a gateway, 2% for the clock, 23% for other shards | 56% gateways; 1.4 times the mean work |
+| | 9 | 154 | 197 | 248 | 94 s | 30% computing, 43% gateways, 2% the clock, 24% others | 61% computing, with 1.4 times the mean work; 37% gateways |
+| 4 rounds with an evaluation | 3 | 18 | 22 | 25 | 6 s | 27% computing, 50% gateways, 23% others | 51% gateways |
+| | 9 | 11 | 14 | 18 | 7 s | 32% computing, 38% gateways, 30% others | 66% computing |
+| Output | Both | 7 | 9 | 27 | | 72% computing | More work: 8 shards also record all versions |
+
+| Request: median, slowest 1%, s | 3 nodes | 9 nodes |
+|---|---|---|
+| Connection with TLS | 0.04, 0.48 | 0.03, 0.45 |
+| Check-in | 0.59, 2.88 | 0.57, 1.94 |
+| Upload | 0.28, 2.28 | 0.43, 1.27 |
+
+The voters were idle for about 60%, and waited 1% for their disks. The six other nodes were idle for 78 to 85%. Only the run with nine was audited: it had no violation.
+
+- **What gained:** the last shard's rounds with an evaluation take 18 to 25 s instead of 58, and the reports 13 s of a shard instead of 22.
+- **The nodes' links decide the run with three.** Two of them peaked at 85 and 94 MB/s, where the earlier hosts reached about twice that. Nodes declared themselves slow
+  13 times, and the leader lost its lease once. With nine, none did.
+- **Nine nodes do not shorten a request,** although six are idle. Every batch still passes the voters' disks and etcd, and their merge takes 1.33 s instead of 1.05.
+- A shard's 67 s are 21 s of training, 21 s of compression and its log, and 13 s of reports.
+
 ## Ten million devices
 
-The question for separate machines was whether three 4-core nodes serve 3,000 contacts/s over a real network. It is unanswered, because one 8-core
+The question for separate machines was whether three 4-core nodes serve 3,000 contacts/s over a real network. [A sharded load generator has since answered it](separate-machines.md#the-record-log-on-separate-machines). These attempts did not, because one 8-core
 load generator cannot offer them: a client's contact costs it over 2 ms, of which the TLS handshake is about half.
 
 | Attempt | Result |
@@ -98,5 +126,5 @@ load generator cannot offer them: a client's contact costs it over 2 ms, of whic
 | 10,000,000 at `a252fec4` | Enrolled in 620 s. The generator fell behind at once, and spent two thirds of its time in the kernel, with 108,000 sockets. The nodes were 80% idle. More ephemeral ports did not let it recover |
 | That cluster without load | `status` 3.6 to 4.3 s; `backup` 36 s and 194 MiB; a killed voter ready after 6.4 and 5.2 s, and after 76 s with an empty disk |
 
-`bench fleet` needs shards on several hosts, as `bench round` has. [On one machine](../docs/performance.md#ten-million-devices), with 20 cores for the generator,
+[On one machine](../docs/performance.md#ten-million-devices), with 20 cores for the generator,
 the nodes served that load at 1.4 ms a contact, against a roofline of 0.65. Three quarters of that are the gateways.
