@@ -193,7 +193,7 @@ its tunnel about 0.6, and its host took 0.3 to 1.1. The four worst rounds, at 5 
 
 **2. No: 1.4 to 1.8 times.** Measuring the capacity by overload **failed**: three nodes that were offered 5,500 contacts/s served about 1,000. Each tunnel process
 was at 90% of a core with the retries' packets, and the gateways at 60%. Nine nodes served 5,300 of 7,500. Their gateways took 2.2 ms a contact instead of 1.2,
-because each node applies every write (14% of a gateway), and because shed attempts cost handshakes. The voters were 16 to 19% idle, and the others 29 to 40%.
+because each node applies every write (14% of a gateway), and probably because shed attempts cost handshakes. The voters were 16 to 19% idle, and the others 29 to 40%.
 A rate between 3,000 and 5,300 without retries was not tried, so the capacity of nine may be higher.
 
 **3. Yes.** The recovery time is the announced spread of 1,333 s, plus the boots. The nodes were a third idle at 2,000 contacts/s. The killed leader was ready 11 s after
