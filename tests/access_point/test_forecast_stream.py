@@ -222,8 +222,12 @@ def test_forecasts_during_training_hold_one_series_at_a_time():
     assert peak_bytes < 4_200_000
 
 
-def test_device_without_spare_memory_forecasts_with_its_served_version_while_it_trains():
-    config = ForecasterConfig(8_000_000)
+@pytest.mark.parametrize(("parameter_count", "column_count"), [(8_000_000, 2), (16_250_000, 26)])
+def test_device_without_spare_memory_forecasts_with_its_served_version_while_it_trains(
+    parameter_count, column_count
+):
+    columns = *CONFIG.columns, *(f"column_{index}" for index in range(2, column_count))
+    config = ForecasterConfig(parameter_count, feature_columns=columns)
     manifest = create_manifest(config)
     size = manifest.shell_bounds[1]
     agent = Agent(Mock(tier=128), manifest, MemoryStorage())
@@ -233,7 +237,9 @@ def test_device_without_spare_memory_forecasts_with_its_served_version_while_it_
         sizes, checksum = (len(data), len(data)), compute_shell_checksum(lattice)
         agent.head.receive_part(Part(0, version, version + 1, 0, *sizes, checksum), data)
     agent.report_activation()
-    telemetry = generate_telemetry(0, 1, 1, day_count=3).select_columns(config.columns)
+    telemetry = generate_telemetry(0, 1, 1, day_count=3).select_columns(CONFIG.columns)
+    values = np.tile(telemetry.values, column_count // 2)
+    telemetry = dataclasses.replace(telemetry, columns=columns, values=values)
     forecaster = Forecaster(manifest, lambda: telemetry)
     stream = ForecastStream(
         config, agent.model, forecaster, lambda: telemetry, has_spare_memory=False

@@ -2,6 +2,7 @@
 
 from typing import Self, cast
 
+from sparsefed.forecasting.architecture import KERNEL_SIZES, get_kernel_name
 from sparsefed.forecasting.features import Floats
 from sparsefed.forecasting.network import GRADIENT_CHUNK_SIZE
 from sparsefed.model.layout import get_slice_spans
@@ -30,12 +31,12 @@ class _StreamedKernel:
 
 def stream_tensors(manifest: Manifest, weights: FlatWeights) -> dict[str, Floats]:
     """Like `unflatten_slice` for one shell. Kernels that `Network` reads in rows stay unread."""
-    tensors = {}
+    tensors, kernel_names = {}, {get_kernel_name(layer, 0) for layer in range(len(KERNEL_SIZES))}
     for span in get_slice_spans(manifest, 1):
         shape, size = span.tensor.get_shape(manifest.widths[0]), span.stop - span.start
         tensors[span.tensor.name] = (
             weights[span.start : span.stop].reshape(shape)
-            if size <= GRADIENT_CHUNK_SIZE
+            if size <= GRADIENT_CHUNK_SIZE or span.tensor.name not in kernel_names
             else cast(Floats, _StreamedKernel(weights, span.start, size, shape[0]))
         )
     return tensors
