@@ -54,6 +54,12 @@ def test_pause_and_resume_concern_all_models_unless_they_name_one(create_fleet):
         assert [model.paused for model in fleet.client.list_models()] == expected
 
 
+def test_empty_model_name_selects_no_model(create_fleet):
+    fleet = create_fleet()
+    for command in ["pause"], ["resume"], ["configure", "--quorum", 2], ["rollback", 0]:
+        assert "no model" in fleet.read_error(*command, "--model", "")
+
+
 @pytest.mark.parametrize("is_removed", [False, True])
 def test_damaged_list_of_models_deletes_only_the_state_of_a_removed_one(create_fleet, is_removed):
     fleet = create_fleet()

@@ -80,4 +80,5 @@ def connect_operator(arguments: argparse.Namespace) -> OperatorClient:
     if arguments.config is None:
         raise InputError(f"--config or ${_CONFIG_VARIABLE} is required")
     client = create_operator_client(load_config(arguments.config), _RETRY_SECONDS)
-    return client.select_model(getattr(arguments, "model", None) or DEFAULT_MODEL_NAME)
+    model_name = getattr(arguments, "model", None)
+    return client if model_name is None else client.select_model(model_name)

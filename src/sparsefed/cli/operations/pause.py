@@ -22,7 +22,7 @@ def change_pause(arguments: argparse.Namespace, is_paused: bool) -> list[str]:
     """Pause or resume `--model`, or all models. Return those that remain in the other state."""
     with connect_operator(arguments) as client:
         added_models = client.update_settings(paused=is_paused).models.added
-        if arguments.model:
+        if arguments.model is not None:
             return [model.name for model in client.list_models() if model.paused != is_paused]
         for model in added_models:
             client.select_model(model.name).update_settings(paused=is_paused)
