@@ -91,3 +91,47 @@ In a simulation at real size, an update took 102 ms in the trainer, 113 ms aroun
 The trainer is 12 steps of matrix products with 32 to 128 columns, and was not changed. The report is a fit and a forward pass of 128 rows, and is due
 only at versions 1, 2, 3, 5, 8 and so on, so a short run overstates it. Around the trainer remain two passes that build the published weights, the
 encoding, and the replay of the log, which grows with each entry until a rewrite.
+
+## A contact with a full log and the agent's allocator
+
+Those figures hid two costs. Three updates replay one entry of the log on average, and 20 replay five, so the replay is the largest part around the trainer.
+And an agent of the smallest tier maps each array above 96 kB, which the simulator does not: an update had 45,000 page faults.
+
+`contact_cost.py --device-count 1 --update-count 20 --agent-heap`, in CPU ms an update, from three alternating runs on the busy machine, before and after the three commits up to `d8210265`.
+In every run, the file `update` had the same bytes after each update, so the results and the flash writes are unchanged.
+
+| Tier | | The report | The trainer | Around it |
+|---|---|---|---|---|
+| 128 MB | Before | 45, 39, 45 | 307, 264, 302 | 212, 177, 212 |
+| | After | 38, 38, 43 | 224, 227, 257 | 135, 138, 156 |
+| 256 MB | Before | 74, 82, 85 | 469, 493, 501 | 209, 227, 229 |
+| | After | 77, 84, 82 | 452, 507, 494 | 192, 206, 205 |
+| 512 MB | Before | 203, 210, 201 | 1,499, 1,565, 1,473 | 590, 631, 590 |
+| | After | 210, 228, 204 | 1,419, 1,588, 1,455 | 474, 521, 478 |
+| 128 MB without `--agent-heap`, as in a simulation | Before | 32, 31, 45 | 179, 178, 249 | 125, 122, 176 |
+| | After | 35, 35, 39 | 194, 199, 221 | 124, 125, 142 |
+
+**A real agent gains 6 to 28%. The simulator's smallest tier gains nothing above the noise**, which the unchanged report shows to be about 15%. The main job was not run again for this.
+
+Each change affects another function, so these medians of the same runs are its own gain:
+
+| Change | Timed | 128 MB | 256 MB | 512 MB |
+|---|---|---|---|---|
+| Planes are decoded in their own width, and sparse chunks are added directly | The replay | 131 to 75 | 110 to 90 | 314 to 212 |
+| Planes are encoded in their own width, and a chunk of zeros is not searched | `encode_change` | 36 to 26 | 32 to 29 | 44 to 36 |
+| The parts of a kernel's gradient share a buffer | The SGD steps | 232 to 166 | No gain | No gain |
+| Top-k keeps the integers that equal its estimated threshold, instead of starting again from 0 | `select_top_k` | 3.0 to 2.6 | 8.7 to 9.3, a loss | 41 to 28 |
+
+A wrong guess: `np.add.at` took 721 µs for a chunk's 11,000 values, and an indexed `+=` 24.
+
+**What stands in the way.** The core copies 10.7 GB/s and multiplies large matrices at 116 GFLOP/s. A pass over the narrowest slice (6 MB) therefore needs 0.6 ms, and one over the widest 6 ms.
+
+| Part | Limit, 128 and 512 MB | Now | Cause |
+|---|---|---|---|
+| Replay | 3 and, with as many entries, 30 | 75, 212 | The format. A chunk takes 240 µs in zlib or 250 µs in Rice codes, and then 14 to 24 µs to add. A shorter log costs flash writes, and a cached residual memory |
+| Encoding | 0.6, 6 | 26, 36 | The format: 650 µs in zlib or 250 µs in Rice codes for a chunk |
+| Weights of the report and the trainer | 1.2, 12 | 11, 154 | Drawing version 0 from PCG64, and the page faults of a new array. No tier's memory was spent on a copy |
+| Fixed point and top-k | 1.2, 12 | 10, 52 | NumPy needs several passes for each |
+| SGD steps, about 5 and 47 GFLOP | 43, 410 | 166, 1,352 | Products with only 32 or 64 columns, and a pass each for the gradient, its norm and the subtraction. Fusing them changes the rounding |
+
+No part is within twice its limit. The log needs a format without entropy coding, which was not built, because it would write more to flash.
