@@ -111,7 +111,7 @@ In every run, the file `update` had the same bytes after each update, so the res
 | 128 MB without `--agent-heap`, as in a simulation | Before | 32, 31, 45 | 179, 178, 249 | 125, 122, 176 |
 | | After | 35, 35, 39 | 194, 199, 221 | 124, 125, 142 |
 
-**A real agent gains 6 to 28%. The simulator's smallest tier gains nothing above the noise**, which the unchanged report shows to be about 15%. The main job was not run again for this.
+**A real agent gains 28, 3 and 6% in the three tiers. The simulator's smallest tier gains nothing above the noise**, which the unchanged report shows to be about 15%. The main job was not run again for this.
 
 Each change affects another function, so these medians of the same runs are its own gain:
 
