@@ -202,6 +202,11 @@ class WireMeter:
         """Return whether the uptime proves that `day` has not ended, whatever a reply says."""
         return self._get_uptime() < self._state.earliest_end_uptime
 
+    def is_day_end_unknown(self) -> bool:
+        """Return whether the bytes of `day` still count, although that day may have ended."""
+        state, now = self._state, self._get_uptime()
+        return state.dated_bytes > 0 and state.earliest_end_uptime <= now < state.dated_expiry
+
     def select_model(self, model_id: int, shares: Mapping[int, float]) -> None:
         """Count later bytes for `model_id`. `shares` are the guarantees that hold, by model ID."""
         self._model_id, self._shares = model_id, shares

@@ -48,7 +48,7 @@ from sparsefed.protocol.messages import (
     Reply,
     UpdateHeader,
 )
-from sparsefed.protocol.slack import compute_segment_bytes
+from sparsefed.protocol.slack import compute_buffer_bytes, compute_segment_bytes
 
 _MAXIMUM_EXCHANGE_COUNT = 16
 # The response to an upload, with its HTTP and TLS framing.
@@ -291,6 +291,7 @@ class Runner:
             spent_bytes=spent_bytes,
             carried_bytes=carried_bytes,
             is_day_running=self.meter.is_day_running(),
+            is_day_end_unknown=self.meter.is_day_end_unknown(),
             withheld_bytes=withheld_bytes,
             carried_withheld_bytes=None if carried_withheld == withheld_bytes else carried_withheld,
         )
@@ -307,8 +308,14 @@ class Runner:
                 self._transport.close()  # This saves the meter, which the next agent reads.
                 accept_offer(self._agent, self._host, reply.identity, offer)
             return reply
-        # A gateway may answer a repeat with a new budget alone. Its parts are still paid for.
-        has_new_budget = reply.action is Action.CHECK_IN and self.meter.daily_bytes != daily_bytes
+        # A gateway may answer a repeat with a new budget or day alone. Its parts stay paid for.
+        has_new_day = message.is_day_end_unknown and reply.day > message.day
+        has_new_budget = reply.action is Action.CHECK_IN and (
+            has_new_day or self.meter.daily_bytes != daily_bytes
+        )
+        if has_new_day and has_new_budget and daily_bytes > 2 * compute_buffer_bytes(daily_bytes):
+            # The previous day's remainder has narrowed the window, which splits a long download.
+            self._transport.close()
         if reply.parts or not has_new_budget or reply.transfer_number != message.transfer_number:
             self._agent.finish_transfer(reply)
         self._reporter.receive_reply(message, reply)

@@ -193,6 +193,8 @@ class CheckIn:
     """Of an own model's active version on the device's data, to two significant digits."""
     carried_withheld_bytes: int | None = None
     """Takes the role of `withheld_bytes` whenever `carried_bytes` applies. None: they are equal."""
+    is_day_end_unknown: bool = False
+    """Even if `day` has ended, `spent_bytes` limit the response until the reply has been read."""
 
 
 @dataclass(frozen=True, slots=True)

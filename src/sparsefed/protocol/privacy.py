@@ -26,6 +26,7 @@ ALLOWED_FIELDS = (
     "renewal_key_digest",
     "segment_bytes",
     "is_day_running",
+    "is_day_end_unknown",
     "model_id",
     "serving_version",
     "model_checksum",

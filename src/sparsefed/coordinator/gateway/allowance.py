@@ -1,5 +1,6 @@
 """Divides what is left of a device's daily budget between this contact and the later ones."""
 
+import dataclasses
 import functools
 import math
 
@@ -53,6 +54,24 @@ def compute_download_limit(
     return math.floor(limit * payload_share) - record.ledger.replayed_bytes
 
 
+def exceeds_previous_day(
+    context: RequestContext, record: DeviceRecord, check_in: CheckIn, download_bytes: int
+) -> bool:
+    """Return whether the meter would end the download before it has read the reply's new day."""
+    if not (download_bytes and check_in.is_day_end_unknown and check_in.day < record.ledger.day):
+        return False
+    return download_bytes > _compute_response_limit(context, record, check_in)
+
+
+def _compute_response_limit(
+    context: RequestContext, record: DeviceRecord, check_in: CheckIn
+) -> int:
+    """Like `compute_download_limit`, for the meter's state before it has read the reply."""
+    if check_in.is_day_end_unknown:
+        check_in = dataclasses.replace(check_in, is_day_running=True)
+    return compute_download_limit(context, record, check_in)
+
+
 @functools.lru_cache
 def _compute_download_terms(daily_bytes: int) -> tuple[float, float]:
     """Return the bytes that a download must leave, and its payload relative to full segments."""
@@ -72,7 +91,7 @@ def compute_offer_limit(context: RequestContext, record: DeviceRecord, check_in:
     daily_bytes = context.view.control.plan.daily_bytes
     packet_bytes = compute_margin_bytes(daily_bytes) // (count_retransmissions(daily_bytes) + 1)
     small_bytes = min(packet_bytes - _OFFER_FRAMING_BYTES, _SMALL_MANIFEST_BYTES)
-    return max(compute_download_limit(context, record, check_in), small_bytes, 0)
+    return max(_compute_response_limit(context, record, check_in), small_bytes, 0)
 
 
 def compute_payload_limits(

@@ -195,6 +195,10 @@ async def _decide_reply(
         verdict, verdict_reason = query.reply.verdict, query.reply.verdict_reason
         queried_record = query.record
     decision = await _decide_transfer(context, record, check_in, held_versions, read_difference)
+    download_bytes = sum(part.length for part in decision.reply.parts)
+    if allowance.exceeds_previous_day(context, record, check_in, download_bytes):
+        # The reply carries the day, so the next check-in can get the download.
+        decision = Decision(context.create_reply(record, action=Action.CHECK_IN), record)
     reply = decision.reply
     if verdict is not None:
         reply = dataclasses.replace(reply, verdict=verdict, verdict_reason=verdict_reason)
