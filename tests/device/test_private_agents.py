@@ -6,7 +6,8 @@ from contextlib import ExitStack
 import pytest
 from msgspec.structs import replace
 
-from sparsefed.device.privacy.allowance import ALLOWANCE_FILE_NAME
+from sparsefed.device.observer import Observer
+from sparsefed.device.privacy.allowance import ALLOWANCE_FILE_NAME, Allowance
 from sparsefed.device.service import open_agent
 from sparsefed.device.state.origin import discard_copied_meter
 from sparsefed.errors import InputError
@@ -19,8 +20,10 @@ from tests.support.devices.device_processes import (
     enroll_device,
     start_agent,
 )
+from tests.support.devices.replacing_agent import list_versions
 from tests.support.operated_cluster import OperatedCluster
 from tests.support.polling import wait_until
+from tests.support.separate_nodes import create_config, run_separate_nodes
 
 pytestmark = pytest.mark.integration
 
@@ -60,3 +63,26 @@ def test_real_agents_spend_one_sample_and_no_copy_or_command_renews_it(tmp_path)
         assert "epsilon 8" in read_dashboard(cluster)
         with pytest.raises(InputError, match="only a new cluster"):
             cluster.client.update_settings(privacy_epsilon=None)
+
+
+def test_replaced_model_renews_no_allowance(tmp_path):
+    settings = replace(EVERY_SECOND, privacy_epsilon=8.0, round_seconds=4)
+    with run_separate_nodes(create_config(tmp_path, MANIFEST, settings, 1)) as cluster:
+        directory = enroll_device(cluster, tmp_path / "ap", 128)
+
+        def is_spent_at_version(version):
+            device = cluster.client.get_device("ap")
+            return (device.last_reason, device.version) == ("allowance_spent", version)
+
+        with start_agent(directory):
+            wait_until(lambda: is_spent_at_version(1))
+            assert "from version 2" in cluster.run_cli("replace-model", "--seed", 7)
+            cluster.cluster.wait_until_ready()
+            wait_until(lambda: is_spent_at_version(2))
+
+        with open_agent(directory) as agent:
+            assert agent.manifest.seed == 7
+            allowance = Allowance(agent.storage, Observer(), lambda: 0.0, is_yearly=False)
+        # A lost count would also have one sample, but no sequence.
+        assert (allowance.record.sample_count, allowance.record.sequence) == (1, 1)
+        assert [record.update_counts[0] for record in list_versions(cluster)] == [1, 0]
