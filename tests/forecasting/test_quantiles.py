@@ -229,6 +229,32 @@ def test_probability_follows_a_period_that_only_the_regression_knows(period):
     assert probabilities[is_congested].mean() > 2.5 * probabilities[~is_congested].mean()
 
 
+@pytest.mark.parametrize(
+    "later_burst_rows",
+    [
+        8,
+        pytest.param(
+            1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="shorter bursts")
+        ),
+    ],
+)
+def test_high_probabilities_are_calibrated_after_the_history(later_burst_rows):
+    """Bursts last 8 rows in the history, and start equally often afterwards."""
+    telemetry, row_count = generate_log_normal(6_000), 2_016
+    starts = np.random.default_rng(1).random(6_000) < 0.03
+    earlier, later = (np.convolve(starts, np.ones(n))[:6_000] > 0 for n in (8, later_burst_rows))
+    loads = 0.5 * telemetry.values[:, 0] + 4 * np.where(
+        np.arange(6_000) < row_count, earlier, later
+    )
+    values = np.column_stack([loads, np.ones(6_000)]).astype(np.float32)
+    telemetry = Telemetry(0.0, 300.0, CONFIG.columns, values)
+    probabilities = predict_outputs(telemetry, create_version_0(), row_count)[
+        1
+    ].compute_exceedances(3)
+    errors = (probabilities - (loads[row_count + 3 :] > 3))[probabilities > 0.3]
+    assert abs(errors.mean()) < 0.1
+
+
 @pytest.mark.filterwarnings("error")
 @pytest.mark.parametrize("value", [3.0, -1e30, np.nan])
 def test_diverged_correction_is_not_used(value):
