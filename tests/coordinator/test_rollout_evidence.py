@@ -103,7 +103,9 @@ def test_idle_devices_neither_hide_a_harm_nor_cause_an_abort():
     "liar_count",
     [
         12,
-        pytest.param(18, marks=pytest.mark.xfail(strict=True, reason="they set the weight limit")),
+        18,
+        42,
+        pytest.param(54, marks=pytest.mark.xfail(strict=True, reason="they shift the mean")),
     ],
 )
 def test_few_devices_that_lie_cannot_hide_a_harm(liar_count):

@@ -47,7 +47,7 @@ _INTERVAL_TAIL = 0.025
 _FULL_ERROR_SIZE = 0.5
 _QUIET_ERROR_SIZE = 0.25
 # A few broken devices must not decide.
-_MAXIMUM_EXCESS, _WEIGHT_QUANTILE = 50.0, 0.98
+_MAXIMUM_EXCESS, _WEIGHT_LIMIT_QUANTILES = 50.0, (0.9, 0.98)
 _MINIMUM_CLUSTER_COUNT = 8  # With fewer sites, devices are the units.
 _REPRESENTATIVE_SHARE = 0.25
 _ROUNDING_VARIANCE = 1 / 12  # Of a whole percentage.
@@ -160,7 +160,9 @@ def _list_excesses(
     ).T
     # Much of the noise is a whole site's, so a site weighs only as the root of its size.
     rows = _limit_weights(row_counts) / np.sqrt(np.bincount(sites)[sites])
-    sizes, squares = _limit_weights(np.exp2(levels - USUAL_ERROR_LEVEL)), np.square(percents / 100)
+    # At night, under a tenth of the devices can have nearly all of the squared error.
+    sizes = _limit_weights(np.exp2(levels - USUAL_ERROR_LEVEL), usual_weight=1.0)
+    squares = np.square(percents / 100)
     # Its weighted mean is the same function of the pooled ratio, and close to its logarithm.
     errors = (squares - 1) / (squares + 1)
     for metric, shares, metric_sizes in (
@@ -172,8 +174,10 @@ def _list_excesses(
         yield _Excesses(metric, values, rows, metric_sizes, sites)
 
 
-def _limit_weights(weights: _Values) -> _Values:
-    return np.minimum(weights, np.quantile(weights, _WEIGHT_QUANTILE, method="lower"))
+def _limit_weights(weights: _Values, usual_weight: float = 0.0) -> _Values:
+    """Cap `weights` at `usual_weight`, clamped to the range of `_WEIGHT_LIMIT_QUANTILES`."""
+    lower_limit, upper_limit = np.quantile(weights, _WEIGHT_LIMIT_QUANTILES, method="lower")
+    return np.minimum(weights, float(np.clip(usual_weight, lower_limit, upper_limit)))
 
 
 def _estimate_mean(excesses: _Excesses, tier: int | None, margin: float, level: float) -> Estimate:
