@@ -50,13 +50,44 @@ Other changes after that run:
 - Spending the error rate on every look wasted power, because cumulative looks are nearly the same test. It is spent on stages of doubling length.
   That is no longer a proof, so the false aborts are measured.
 
+## The cap on weights
+
+A report's row count and error size were capped at the 98th percentile, so over 2% of liars set the cap. The liars below report 0% error and the largest weight.
+The scorer's rows are 20 seeds of `tools.rollout_check.equal`'s reports (200 devices, 6 hours), replayed through each variant. They also chose the variant.
+
+| Cap | 98th percentile | 95th | **90th** |
+|---|---|---|---|
+| Generated, 600 devices, 8% harm: most liars tried with an abort in 10 of 10 fleets; fewest with none | 12; 18 | 30; 42 | 42; 54 |
+| Generated, equal, uneven weights: aborts in 1,200 fleets | 7 | | 10 |
+| Scorer, equal; with a holiday: aborts | 0; 0 | 0; 0 | 0; 0 |
+| Scorer, shuffled targets: aborts; passes; mean excess, % | 14; 0; 5.1 | 15; 0; 5.0 | 14; 0; 4.8 |
+| The same with 4 liars: aborts; mean excess | 3; -8.5 | 3; -1.8 | 2; 1.5 |
+| With 9 liars | 2; -50 | 2; -7.6 | 1; 0.1 |
+
+In the lower variants, a size up to the usual one keeps the 98th percentile's cap, because a twentieth of the devices can have nearly all of a night's error.
+
+## The gate's cost
+
+The aim was at most 0.2 points of final gain. The demo [loses 0.48 after one day, and 0.33 after three](../docs/performance.md#rollouts) with another seed, in which the gate was
+0.29 ahead after one day. So one pair is uncertain by about the aim itself. Bytes rise by at most 1.3%.
+
+A version needs three contacts: a device receives it, reports its score, and learns the decision. The third already delivers the next candidate. After the fast pace,
+the demo's 40 kB pay for 2.1 more updates a device that day. Its first candidate took from hour 5.4 to 13.0, and the second was undecided at hour 24, when
+version 39 of 62 served. Over three days, eight decisions took 3.9 to 12.1 hours. The rules for the lag did not change:
+
+| Option | Why not |
+|---|---|
+| Start the gate after the first day, not after the fast pace | A one-day run would lose nothing by construction, but that day would have no protection |
+| An extra contact for the report | Some 4 kB, or 15% of the demo's day. Not built |
+| Decide on quiet hours, or with wider intervals | Quiet hours promoted the shuffled weights above |
+| Offer the first candidate sooner | It would wait for the same busy hours, and be older. Not run |
+
 ## What remains
 
-- **Few liars decide.** In 10 generated fleets of 600, a candidate with 8% more error was always stopped with 12 devices that reported 0% and the largest weight, and never
-  with 18, which exceed the quantile that limits the weights. A lower quantile changes the statistic for honest fleets, so it needs the false aborts measured again.
+- **Few liars still hide a small harm.** With capped weights, their values of -50% still shift the mean and widen its interval, as the table shows.
+  A trimmed mean would also trim a harm at a few sites, or on the night's few busy devices.
 - **A decision covers hours, and a harm can depend on the hour.** After the abort above, the gate promoted a head that had partly recovered: -1.0% from 05:00
   to 08:20, but +1.8% over a day, and +4.4% in the evening. The candidate after an abort is now observed for 16 hours. Only a deterministic test covers that change.
   Scoring the previous day's rows would cover the cycle at once, but the candidate has trained on those.
 - With two devices a site, a harm of 8% at a fifth of 300 sites was found in 8 of 10 generated fleets, by the first statistic.
 - With 70% of the devices sending constant updates for half a day, no candidate was over 0.5% worse, and all three were promoted. That fault tests nothing.
-- Six alternating runs of 240 devices, for the gate's cost, all exceeded their time limit. The reported pair is smaller, and has one seed.
