@@ -70,6 +70,7 @@ In the lower variants, a size up to the usual one keeps the 98th percentile's ca
 
 The aim was at most 0.2 points of final gain. The demo [loses 0.48 after one day, and 0.33 after three](../docs/performance.md#rollouts) with another seed, in which the gate was
 0.29 ahead after one day. So one pair is uncertain by about the aim itself. Bytes rise by at most 1.3%.
+On 10 MB, with 1,625,000 parameters, five decisions took 2.4 to 4.0 hours. The gate was at most 0.15 behind, and ended 0.05 ahead.
 
 A version needs three contacts: a device receives it, reports its score, and learns the decision. The third already delivers the next candidate. After the fast pace,
 the demo's 40 kB pay for 2.1 more updates a device that day. Its first candidate took from hour 5.4 to 13.0, and the second was undecided at hour 24, when
