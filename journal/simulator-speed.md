@@ -179,7 +179,9 @@ An own model stays in the shard, because its local state cannot be copied.
 | `aea44fdf` | 58, 55, 54 | 826, 793, 785 | 2,427 to 2,446 | 11.1, 10.9, 11.1 |
 
 **That is 1.5 times, so the aim is missed.** The CPU time equals that of 0.3.1, so a machine with few cores should gain little.
-The day of 4,000 devices (`days = 1`, `fleet.device_count = 4000`) was not timed: no idle machine was free.
+A day of 4,000 devices (`days = 1`, `fleet.device_count = 4000`) gains only about 1.1 times. All six runs exceeded my timeout of 400 s, so the figure is the time
+until half of the day, read from the progress lines. Both releases made about 200 updates a second at the fast pace, and kept only 13 to 15 of the 32 cores busy.
+More shards were not tried.
 
 **What stands in the way.** The limit for this work is 25 s, its CPU time divided by the cores. The run has 3 s of startup, 40 s of 62 serial rounds, 4.5 s of
 final evaluations, and 7 s for the audit and the report.
