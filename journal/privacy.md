@@ -51,6 +51,8 @@ sample's signal is that device's own variation. A server step that shrinks each 
   sizes were equal but for the random digest of the renewal key.
 - In a simulation of 64 devices, 17 with sharing none gained 9.6, against 11.1 when all trained; the others gained 11.2 against 11.7. Both groups held the same
   versions, so the likely cause is that a small fleet's model fits its own devices. With 384 training devices in the harness, there was no gap.
+- With 1,000 devices for 0.1 days (seed 71) and `privacy.unshared_share` 0 and 0.3, the 95 scored devices that then shared nothing gained 10.57 and 10.95,
+  and the 161 others 11.03 and 11.40. The difference of those changes is 0.02, with a bootstrap interval over devices of -0.13 to 0.18.
 - 160 simulated devices with 740 reboots, 76 wipes, 30% lost responses and a restore drew 93 samples, none twice.
 - The sampler's test detects a probability p that is 0.04 too high, a tail that is 1.2 times too small, and noise that is 3% too weak, at epsilon 3.
 
