@@ -142,3 +142,8 @@ Every scripted audit in the tests also runs in three parts, and must give the sa
 
 For 40,000 real-size devices in 997 shards, three 8-core hosts copied 1.2 to 1.5 GB each in 12 s, and checked 163,760
 updates in 30 to 40 s. The split took about 3 s per shard in a rehearsal. The report needed 81 MB of `shard.json`.
+
+## Rules and constants in 0.4.0
+
+The result equals that of one host. A missing file is a gap, and a damaged or repeated one is an error. To copy a history during the run, copy
+`history.events` before `history.payloads`.

@@ -94,3 +94,12 @@ Limits:
 
 On a file system without `O_TMPFILE`, such as NFS, a killed backup leaves `.sparsefed-*.tmp`. A backup to that directory at least
 an hour later deletes it. On any file system, a command that is killed just as it replaces an older file can leave one too.
+
+Only a complete backup replaces an older file. One that stalls for over 64 versions can fail, and a killed one can leave `.sparsefed-*.tmp` until a later backup.
+
+A directory that is older than the backup's rotations is refused. If only its token is outdated, run `rotate operator-token` and repeat.
+
+- Nodes remember up to 256 contested exchanges per gateway process across a restore, and then log `contested_exchange_not_recorded`.
+
+An ID that you revoke
+without its key gets a new key only from `replace-device`.

@@ -87,3 +87,17 @@ Shares of a gateway's main thread in a sampled profile, on the busy machine:
 
 No Python function has 2% by itself. About 40% of a handshake is X25519 and Ed25519, whose fixed-base code in OpenSSL is portable C.
 Only another transport would remove it, and a pre-shared key has no forward secrecy.
+
+## The roofline at `005e93b`
+
+The limits follow from the byte counts and these rates, which were measured alone on a busy machine.
+
+| Stage | Work | Rate | Limit, core-seconds | Measured |
+|---|---|---|---|---|
+| AES-GCM | 6.5 GB, replication included | 7.2 GB/s | 0.9 | |
+| Handshakes | 5,000 | 0.38 ms | 1.9 | |
+| Socket and page cache copies | 7.8 GB | 5 GB/s (assumed) | 1.6 | |
+| SHA-256 and validation | 0.42 GB | 1 GB/s (assumed) | 0.4 | |
+| Gateways and replicas | The four rows above | | 4.8 | 20.8 |
+| Device records (measured: etcd) | 10,000 reads and writes | 60 µs per pair, without the cost per call | 0.6 | 2.1 |
+| Merge and publication | 368 million values | 2.5 ns within the L2 cache, plus 0.35 s | 1.3 | 3.7 |

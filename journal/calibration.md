@@ -87,3 +87,50 @@ Through `sparsefed simulate`, with seeds 51 to 53 and [the ensemble](pretraining
 
 **The worst bins did not improve**, and all three exceed chance. The blurred peak was a real error, but not theirs. On `wifi`, the bins from 0.1 to 0.4 are all too
 high, as the quieter period explains. On the larger sets the cause is open. The ensemble's gain alone also hardly survives the mix with the guard's forecast.
+
+## The high bins of the larger sets
+
+Figures are of the pretrained network, at the capacity of the quantile 0.9, unless stated.
+
+**Causes.** Most rows with a probability above 0.6 are already above the capacity, so those bins forecast whether a burst lasts.
+
+- The network overrates that: on the second and third quarters, its two top bins are up to 13 points too high, and too low on none of five sets. It does not know the capacity.
+- A few devices and bursts fill the bins. Over devices, a bin's standard error is 1.5 to 1.9 times that of independent rows on `cesnet` and `abilene`, and 2 to 7 points
+  on `cesnet`. The earlier error "by chance" assumed independence, and was too small. The worst bin of `cesnet` is -13, -3 and -9 in its last three quarters.
+- The test periods are quieter. Congested rows fall from 11 to 5.6% on `abilene`.
+
+**Options**, on the second and third quarters. The error is the mean over the bins above 0.2, in points. *Fleet* is the corrected probability of `builtin`.
+
+| Error; change of the congested minutes, % | `cesnet` | `abilene` | Fleet |
+|---|---|---|---|
+| None | 2.1 | 1.6 | 1.8 |
+| A prequential shift, from the device's 400 newest rows with a similar probability | 1.6; -0.4 | 0.8; -0.6 | Not run |
+| A blend with the outcomes of earlier rows in a similar state, at all loads | 0.9; +0.2 | 0.7; +0.3 | 1.6; +0.7 |
+| The same, only above the capacity | 1.6; -0.1 | 1.2; 0.0 | 2.5; +0.3 |
+| That, and a limit on the odds ratio to the newest 12 outcomes | 1.6; +0.5 | 2.0; +0.4 | 2.1; +3.7 |
+| Only lowering, by a share of 0.2 | 1.3; 0.0 | 0.9; 0.0 | 2.2; 0.0 |
+| That, and a change point whose evidence counts every row | 1.2; +0.1 | 0.7; +2.3 | 2.5; +3.6 |
+| **That, with the evidence of a burst's later rows divided by the horizon** | 1.3; 0.0 | 0.9; +0.1 | 2.2; +0.1 |
+
+The prequential shift has the best log loss (-0.5%), but needs the earlier probabilities, which a restart loses, and was worse on `wifi`. Boosted trees on
+24 such inputs, fitted on the other sets, raised the log loss of all three real sets. A blend costs minutes wherever the network knows more than the state.
+
+**Chosen:** `quantiles/burst_outcomes.py`. It reads only stored rows, and takes about 5 µs a row in the simulator. It acts only where the present load has already made the link
+wide. It also lowers probabilities that were right: the fleet's high bins on the third quarter of `abilene` and `builtin` become up to 3 points too low.
+
+On generated bursts whose length changes between 8 rows and 1, the error at bursts 9 to 30 falls from 42 and 67 points to under 10. The bursts before the
+change point is significant keep their error, so the test that selects rows by their own probability still fails. Only knowledge of the change could pass it.
+
+**What remains.** The worst bins of `wifi` are 0.1 to 0.4, and most of their rows are below the capacity. Such rows have about 0.9 of the forecast congestion in the earlier quarters,
+and under half in the test period. Neither the device's rate of congestion in the last 1, 3 or 14 days nor its load explains that, so no rule was added.
+
+| Test periods through `simulate`, seeds 51 to 53 | `wifi` | `abilene` | `cesnet` |
+|---|---|---|---|
+| Worst bin before; now | 19 to 21; 16 to 19 | 5; 3 to 4 | 8 to 10; 8 to 9 |
+| By chance, resampling devices: median; 95th percentile | 9; 15 | 2; 4 | 4; 6 |
+| Minutes | 17.1, 18.9, 19.8 | 20.5, 20.3, 20.1 | 10.6, 10.8, 11.0 |
+
+**Only `abilene` is now within chance.** On `cesnet`, the bin from 0.6 to 0.7 stays too high. The aim of 3 points is missed, and is below what these sets can resolve on `wifi` and `cesnet`.
+
+**It costs calibration on `builtin`.** With 500 devices, the fleet's two bins above 0.8 are 5 to 8 points too low. Inverting the correction on seed 51 gives about 6 and 3
+without it. The minutes are unchanged: 24, 20 and 15%.

@@ -32,3 +32,36 @@ Compiling on first use would cost each gateway that time while it serves, mostly
 - The network. The nodes sent 29 GB in 54 rounds, which is 0.54 GB a round, replication included. Their peak rates add up to 0.66 GB/s, so a round's bytes take 0.8 s.
 - The hosts took 12 and 18% of two nodes' time. These two declared themselves slow 12 times, and a slow node resets its devices' connections.
 - etcd's CPU time was not profiled. On the node with a quiet host it grew by 34%, in a run that was 43% longer and had twice the gateways.
+
+## Too many small batches
+
+With nine nodes, a check-in still took 0.57 s, and an upload 0.43 s. During the uploads, a voter's etcd and its storage process each used up to 0.9 cores.
+
+We timed each coroutine on a request's path in `bench round --node-count 7 --gateway-count 2 --parameter-count 162500 --update-count 600 --arrival-rate 300`, on 6 busy cores,
+with `Admission._is_simulated` patched to true. Batches had 3 to 5 requests, and each gateway had up to three reads and three commits in progress. They saturated the stores, and
+waited for each other there. The means of one run each, in ms:
+
+| Wait | Three batches a stage | One a stage | A small batch waits for both stages |
+|---|---|---|---|
+| For the read batch | 47 | 39 | 60 |
+| The read, with the log's tail | 145 | 57 | 35 |
+| For the commit batch | 24 | 44 | 8 |
+| Blobs and the commit | 209 | 107 | 68 |
+| A whole check-in in the gateway | 452 | 253 | 179 |
+
+The last rule is kept: a batch of under 64 requests waits until the gateway's running reads and commits have ended. It waits at most 0.2 s, and not for a batch that is older
+than that, which may be waiting for a failed node. Paced batches have usually waited that long already. Three alternating runs:
+
+| In the gateway, s | Before | After |
+|---|---|---|
+| Check-in, median | 0.30, 0.27, 0.33 | 0.15, 0.12, 0.17 |
+| Check-in, p99 | 0.79, 0.74, 0.94 | 0.39, 0.41, 0.49 |
+| Upload, median | 0.29, 0.26, 0.29 | 0.14, 0.13, 0.17 |
+
+**Wrong guesses.** No commit conflicted with another gateway's, the table's lock took 0.1 ms, and nothing pauses the polls of a simulation's sockets.
+
+**The slow-node rule is unchanged.** At its 13 events in the run with three nodes, the node's link carried a fifth to a half of its peak, and in 11 of them its host took
+over a core. That is the narrow link which the rule is to find, and a lower threshold for saturation would delay the detection of a real one by 15 s.
+
+**What remains.** A node that holds no copy of a batch's blob fetches it once for each of its active gateways. Each read asks two etcd members, and often a third time
+because their revisions differ.

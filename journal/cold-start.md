@@ -56,3 +56,12 @@ period. On seed 12's test period the two shares tie, so the difference is the se
 target, without any margin. With the final recipe, seeds 211 to 213 gave 4.68, 4.52 and 4.69, a miss. Inside the
 training period, 17% cold-start steps raised it from 6.0 to 6.7, but cost the fleet 0.26, so we kept 10%. LightGBM also saw the absolute scale, which may explain its lead; the
 network does not, because it must work in any unit.
+
+## The result with 0.3.0
+
+All fits were frozen in the test period.
+
+`python -m tools.learning.cold_start examples/wifi --split 1 --seed 211`, and seeds 212 and 213, at `f0344ad`: devices with 6
+hours of history, in a fleet of the others that trains without sockets. Their error on the test period is
+4.5 to 5.0% below that of persistence, 4.5 to 4.9% below the agent's own regression, and 10.9 to 11.3% below the
+reference regression.

@@ -44,3 +44,16 @@ The operator port:
 
 The port closes a connection after a handshake of 30 s or 75 idle seconds. It keeps the 2,048 most recently used
 connections with a valid token, and as many without one, each within 25% of the limit on open files.
+
+The device port:
+
+| Limit of one gateway process | Value | Past it |
+|---|---|---|
+| Request line and headers | 8,192 bytes | 400 |
+| Time without progress | 60 to 120 s, less with small budgets, and 900 s between requests | The connection is closed |
+| Time for a request to arrive | 60 s, plus 1 s for every 250 bytes | 400 |
+| Requests of one device | 4 | The oldest one's connection is closed |
+| Handshakes, and requests that wait for the stores | 960 | New connections wait |
+| Requests that await their reply | 2,048, or 1,024 for a check-in without a pending update | 503 |
+| Payloads of uploads in progress | 128 MiB | 503 |
+| Open connections | 16,384, or 75% of the limit on open files | A waiting or idle one is closed |

@@ -83,7 +83,7 @@ the next range of it, so any gateway can name a device's next check-in, and devi
 device that missed its slot makes up for it in a later round. A check-in time that a device has been
 given stays valid when the plan changes.
 
-All times are [cluster times](../docs/clocks.md), which no wall clock moves. A clock driver gives the leader the
+All times are [cluster times](../docs/failures.md#wrong-clocks), which no wall clock moves. A clock driver gives the leader the
 real or the simulated one.
 
 At the end of a slot, or as soon as its whole cohort is acknowledged, the leader looks at the quorum:
@@ -98,9 +98,9 @@ At the end of a slot, or as soon as its whole cohort is acknowledged, the leader
 
 One paged scan of the device records serves `status` and the leader. From it, the leader plans the quorum and the
 round length for the devices that take part, unless they are only a remnant of the fleet. It also sets
-[the pace](../docs/sizing.md#the-pace) and [the surge threshold](../docs/surges.md#the-flag) from what devices report.
+[the pace](../docs/sizing.md#the-pace) and [the surge threshold](../docs/device.md#surges) from what devices report.
 
-A [new model](../docs/upgrades.md#replace-the-model) is published like a rollback. One transaction writes the version, a
+A [new model](../docs/models.md#replace-the-model) is published like a rollback. One transaction writes the version, a
 checkpoint, the plan, the epoch, the manifest and the previous model. Each read of the head checks the
 process's model, and nodes restart their processes except etcd.
 
@@ -128,3 +128,6 @@ rest, whose size does not depend on the number of updates. If one fails, the lea
 A device reports the version of each shell, and the gateway answers with differences, narrowest shell first. An outer
 shell gets only the bytes that the inner ones do not need for the rest of the day, so a new or stale device forecasts
 and trains at a narrow width while it widens. Downloads resume at any offset, on any gateway.
+
+For a repeated transfer, `VERSION_CLOSED` means that a part's version has been rolled back or has expired, so the device needs a new transfer. After
+`ROUND_CLOSING`, a device comes back in the next round. With a budget of 1 MB or more, it asks for a late version again in the same one.

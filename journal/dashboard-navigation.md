@@ -44,3 +44,17 @@ rollout that were never seen; those now count last.
 
 `can_train = false` does not tell a busy device from one without data. A bit of the existing fault mask
 does, without a new field in the message or the record.
+
+## Rules and constants in 0.4.0
+
+| Query | Page |
+|---|---|
+| `?view=sites` | All sites: outages first, then paused ones |
+| `?view=rollouts` | The serving version, a rollout's steps, evidence and decision, the pins and the tags |
+| `?view=settings` | The sites that have their own settings, also before they have devices |
+| `?site=NAME` | A site's figures, settings and devices, those with a problem first |
+| `?condition=NAME` | The devices with a state or activity, such as `silent`, `budget_spent`, `over_budget`, `use_above_budget`, `overrun`, `zero_update` or `with_faults`. It combines with `site` |
+| `?search=TEXT` | The sites and device IDs that contain the text, ignoring letter case and diacritics |
+| `?device=ID` | One device's diagnosis |
+
+Each page starts with the headline of `status`, and refreshes every 30 s. A node renders two pages at a time, so that viewers do not delay commands.

@@ -85,7 +85,7 @@ and neither a verdict nor a charge.
 | A new epoch | Joins it, drops unfinished downloads, and checks in again on the same connection |
 | A shell's version is not published, or has another checksum | Downloads that shell from version 0 |
 | An epoch that it has left | Ignores the reply, logs the remedy, and tries the next address after at least 15 minutes |
-| Another model digest, with a `model_offer` | Takes the offer's verdict on its pending update, and [moves to that model](../docs/upgrades.md#replace-the-model) |
+| Another model digest, with a `model_offer` | Takes the offer's verdict on its pending update, and [moves to that model](../docs/models.md#replace-the-model) |
 | Any other model digest | Logs the remedy, and neither uses nor trains the model |
 
 In a new epoch a device keeps its residual, pending update, sequence and wire meter.
@@ -97,3 +97,11 @@ never returns to an epoch that it has left. A refusal holds for one history: if 
 new one holds an update that another has refused, the device takes it out of its residual again. With another model digest, it moves to the offered
 model (`model_offer`), or else logs the remedy and neither uses nor trains the model.
 An offer's `manifest` is empty if the rest of the device's budget is too small. The device then keeps its model and waits.
+
+The **model digest** covers the manifest and version 0. A restore or a new model starts a new **epoch**. Every request
+has a 28-bit **fingerprint** of both, which in a check-in also covers each shell's checksum. If it differs, the reply
+has the gateway's `Identity`, and neither a verdict nor a charge.
+
+A device joins a new epoch with its residual, pending update and wire meter, and downloads any shell that differs. It never returns to an epoch that it has left.
+If `is_sequence_acknowledged` shows that the new epoch holds an update that another has refused, it takes that update out of its residual again.
+With another model digest, it moves to the offered model (`model_offer`), or else neither uses nor trains it.

@@ -85,3 +85,9 @@ With four or more addresses, the handshake of the second attempt gets 0.5 s inst
 
 A payload of 8 KiB or more is sent only once the gateway has asked for it, so a node that has failed during the
 training does not cost the device that upload.
+
+A device prefers the announced addresses, then the last ones that answered, then those in its credential. It verifies the cluster's certificate at each,
+so a wrong address costs only retries.
+
+A connection has failed after 1.2 s without progress, or 5 s behind a proxy. That timeout grows on slow links and after earlier timeouts, up to 30 s.
+A long loss of the quorum costs a device under 30 kB in its first round.

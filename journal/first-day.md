@@ -147,6 +147,48 @@ any other. The earlier pace, uplink and initialization were within the noise. Th
 rises to its earlier value at 500. `abilene` and `cesnet` moved by at most 0.05. The cost: healthy updates are smaller, so with
 35% faulty devices the first day ends 1.1 points lower than in the section on faulty devices.
 
+## Budget-days to target with 0.3.0
+
+These figures are of 0.3.0's forecaster, with all fits frozen in the test period. Freezing hardly changes the gain on generated traffic, but raised that on
+`wifi` from 5.5% to 8.6%. Fleets of 1,000 and more ran at `7503d72` or `dd9d4d3`, and smaller ones at `9699bc3`. Unless stated, they are from `sparsefed simulate`
+with seeds 51, 52 and 53, 162,500 parameters and `target_scale = 1`.
+
+The target is 80% of the *central gain*: that of LightGBM or of our network with 162,500 parameters, whichever is
+better on 512 devices' rows. Every tier must reach its own target and keep it until the run's end. Each time is also
+the first crossing, interpolated between evaluations that are under a tenth of it apart. *Sessions* is an independently
+written generator. The runs have `full_history`; without it, the first row is 0.030 and 0.034 (seeds 51 and 52, `9699bc3`).
+A simulated device needs the same time for 24 steps of a small model as for 12 at real size.
+
+| 4,000 devices | Run, days | Days to target | Until then: kB; contacts | Final gain, % of central |
+|---|---|---|---|---|
+| **Built-in generator, 10 MB** | 1, 0.1, 0.1 | **0.034, 0.037, 0.033** | 42 to 47; 6 to 7 | 98, 96, 96 |
+| `stc` | 0.15 | 0.059, 0.053, 0.058 | 176 to 195; 10 to 11 | 89 |
+| 0.2.0, without `full_history` | 0.042 | Not reached | | 44 to 46 |
+| 1,625,000 parameters | 0.06 | 0.020, 0.027, 0.021 | 124 to 165; 4 to 5 | 96 to 97 |
+| Real size, 1,000 devices, seed 51 | 0.06 | 0.041 | 851; 8 | 89 |
+| **Built-in generator, 100 kB**; seed 51 at `9699bc3` | 1 | **0.049, 0.039, 0.045** | 39 to 48; 7 to 9 | 93 to 94 |
+| `stc`, seeds 51, 53 | 0.15 | 0.070, 0.081 | 62; 10 | 83 to 84 |
+| **Sessions, 10 MB** | 1, 0.1, 0.1 | **0.115, 0.068, 0.056** | 70 to 121; 11 to 20 | 95, 88, 90 |
+| 1,625,000 parameters | 0.06 | 0.042, 0.041, 0.034 | 217 to 258; 7 to 8 | 88 to 90 |
+
+Without `target_scale`, sessions had only 68% of the central gain after 0.06 days, and 77% after 0.05 with 1,625,000
+parameters (a tuning seed, before the last change of the recipe).
+
+### More devices and more bytes
+
+Mean gain in percent after 0.2 days and 1 day, without sockets, training only shell 0, on the same 100 evaluated
+devices (`tools.learning.sweep` with `cache=DIR series_count=1000 split=1 TEST_DEVICE_COUNT=100`). No mean curve falls
+by over 0.12. With its own harness, 0.2.0 is at least 0.5 lower in the seven cells that it ran, with one to three seeds.
+
+| Devices | 100 kB | 1 MB | 10 MB |
+|---|---|---|---|
+| 100 | 10.4, 10.9 | 10.9, 11.6 | 10.9, 11.6 |
+| 1,000 | 12.3, 12.7 | 12.8, 13.2 | 12.7, 13.1 |
+| 4,000 | 12.5, 12.8 | 13.0, 13.3 | 13.0, 13.3 |
+
+In `python -m tools.learning.pilot` (16 real agents, seed 51), all hold a trained model after 8 minutes. The published
+model gains 4.5% after 15 minutes and 5.7% after 30, against 2.8% without a version.
+
 ## Rules and constants in 0.4.0
 
 At the paces `fast` and `reduced`, every tier sends up to 1% of the *whole* model. The budget and

@@ -87,3 +87,8 @@ each logged update. Other fixes lie between the runs too, and the spread between
 | | 512 | 46, 45, 44, 46 | 50.6, 44.7, 44.9, 43.6 |
 | 162,500 | 128 | At most 16 | 15.8, 15.0, 15.0 |
 | | 512 | At most 38 | 34.5, 40.1, 34.8 |
+
+## Rules and constants in 0.4.0
+
+A model of 180,000 parameters or more appends each change, compressed, to a log. A smaller model, or a dense change, writes 1 to 4 bytes per
+parameter at each contact.

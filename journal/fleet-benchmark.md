@@ -34,3 +34,14 @@ An object per device and per contact, and a barrier after each round, did not sc
 and results are now rows of arrays, and each generator process runs one event loop throughout. For 10,000,000 devices and 7,300,000 contacts, without a cluster, the
 driver took 2 s to start, 0.2 s a round and 2.2 GiB. A contact cost a generator process 2.3 ms on a busy machine, 40% of it in OpenSSL. If a period is longer than the 30
 versions of history, those are made larger, or downloads would be a fifth of their size.
+
+## Options for storms, shards and faults
+
+`--node-python` runs the nodes of another release. With `--training-share`, the other contacts only download, throughout the round.
+With `--storm-share`, a region is without power for up to four rounds, and then boots within 90 s, at old versions and with the agent's spread and
+retries. `storm_recovery_seconds` ends when 99% of it hold a current version, and `storm_update_share` compares the others' updates
+meanwhile with those before. The cluster has no earlier contact of those devices.
+
+To spread the load over hosts with synchronized clocks, run the same command on each, with `--attach CONFIG --shard-count N --shard-index I --output FILE`.
+`sparsefed bench merge FILE...` verifies and reports the whole run, without the cluster. To fail a node yourself, run with `--fault external`,
+and merge with `--fault-time`.

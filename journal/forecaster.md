@@ -87,7 +87,7 @@ and the output are relative to the row's expected error, so busy and idle device
 **Network.** Three Conv1d layers with kernel size and stride 2, ReLU, and no biases or
 normalization layers. A linear head reads the newest position of each layer.
 `parameter_count` sets the channel counts, from 15,000 to 16,250,000 weights. Shell 0 also holds the
-shared [surge classifier](../docs/surges.md).
+shared [surge classifier](../docs/device.md#surges).
 
 | Estimate | From | Effect |
 |---|---|---|
@@ -109,7 +109,7 @@ its training steps on such inputs, because new devices are too rare to learn the
 1. **Train.** A selected device takes 12 or 24 SGD steps of 32 rows, or as many as fit the deadline. Rows
    with a large error are drawn more often and weigh less. Noise on the inputs keeps the network from
    memorizing devices. Each tensor's step is clipped, and so is the whole change.
-2. **Upload.** It adds the change to its residual and sends the largest 1% of its slice ([more at first](../docs/learning.md#the-first-day)), as signs
+2. **Upload.** It adds the change to its residual and sends the largest 1% of its slice ([more at first](../docs/learning.md#one-version)), as signs
    and one magnitude per tensor, clipped to `norm_bound`. The rest stays in the residual.
 3. **Step.** The coordinator divides each shell's sum by the number of updates that cover it (at
    least 4), scales it by its running root mean square, and adds it to the master weights. Shell 0
@@ -150,3 +150,7 @@ shared part is worse than a constant. With fewer than 16 rows, the probability i
 | Unpredictable surges | Pareto-distributed bursts. |
 | History | `history_days` (21) before the run. |
 | Pattern change | From `pattern_change_day` on, sites have other kinds, hours and schedules, attendees arrive earlier, and video needs more bandwidth. |
+
+## Rules and constants in 0.4.0
+
+Each shell of the network corrects the output of the narrower ones, so wide devices cannot make the narrow slice worse.

@@ -93,7 +93,7 @@ A fleet of fewer than 5 devices never gets advice on its model. Its figures say 
 ## The headlines
 
 `status` starts with a headline, and lists each cause with its advice (`health` and `findings` in `--json`). The
-[dashboard](../docs/dashboard.md) and the [alerts](../docs/operations.md#runbook) use the same table, `operations/health/table.py`.
+[dashboard](../docs/operations.md#the-dashboard) and the [alerts](../docs/operations.md#runbook) use the same table, `operations/health/table.py`.
 
 | Training | Causes |
 |---|---|

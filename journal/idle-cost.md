@@ -69,3 +69,10 @@ One run each, at the same time as the previous release:
 | The same, 9 pauses | 0.84, 0.87 | 0.75, 1.09 |
 
 A node that loses its quorum notices up to 0.5 s later under load, and up to 2.5 s later while idle.
+
+## The results of 0.3.1
+
+| Measurement | Result | Command |
+|---|---|---|
+| Three idle nodes with one gateway each, without devices | 0.126 cores at `38bd1e3`, against 0.098 with 0.3.0: medians of 3 alternating runs, on 4 cores of a busy machine | `python experiments/cluster/idle_cost.py` |
+| A real cluster with 100 devices and 15,000 parameters | 720 MiB of RSS at version 4,096 and at 20,480, in one run at `414d4ea` | `sparsefed bench soak` |

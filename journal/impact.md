@@ -45,3 +45,34 @@ which have trained on its rows: the exact differences test the intervals, and ar
 With 40,000 devices on SQLite, a first request took 0.91 to 0.98 s of CPU, and a repeated one 0.02 s (three runs). Listing the sample of 10,000,000 devices adds
 0.24 to 0.26 s. A table of that size was not read. Most of the time is the decoding of records, about 40 microseconds each; a smaller sample would widen the intervals.
 A node reuses the records for 5 minutes. The leader reads them once a day, beside its rounds.
+
+## Coverage by comparison
+
+The seeds, of 20, in which the interval of [`status --impact`](../docs/impact.md) contains the difference with every device in every group, and the mean margin.
+Each run has 100 devices at 20 sites, one day of reports and a control share of 0.5 (`python -m tools.impact_coverage`, at `acb722df`).
+
+| The fleet minus | Congested minutes a day | Time wide, points | Error ratio |
+|---|---|---|---|
+| Without a version, `wifi` | 19, ±3.5 | 20, ±5.2 | 20, ±0.053 |
+| Reactive, `wifi` | 20, ±3.9 | 19, ±4.2 | 19, ±0.052 |
+| Without a version, generated | 19, ±5.2 | 20, ±6.3 | 20, ±0.031 |
+| Reactive, generated | 20, ±5.5 | 20, ±5.5 | 19, ±0.036 |
+
+On `wifi`, every exact difference is smaller than its margin, so a pilot of this size and length cannot show a gain.
+
+## Rules and constants in 0.4.0
+
+A device's group follows from its number, so each site has about the same shares, and a larger share
+keeps the earlier members. A unit that enrolls again under another number can change its group. A change reaches a device at its next contact.
+
+- A device reports each UTC day of its telemetry at its first contact after that day, exactly once. While it is offline, it keeps 7 days.
+  A day with under an hour of rows is dropped, and so is the unfinished day at a change of group.
+- `--days` selects by the day on which a report arrived.
+- About 8,192 devices of each group report, in a fleet of any size. The history takes 3 kB a day, and is in backups.
+  Above 2,000 devices, the figures can be 5 minutes old.
+- A row's width is the one in the output line before it. A hook that fails, and a widening within the row, are not seen.
+
+A simulated device replays a day when it has ended, with the
+weights that it serves then.
+
+`--widening off` stays in force in every group.

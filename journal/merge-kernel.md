@@ -122,3 +122,14 @@ threads only shortened it. What stands in the way:
   version's vectors, or a decomposition every few versions would change the results. None can start before the seal, because the factors depend on the sum.
 - The rest is spread over 50 lines of NumPy, none above 5%. Fusing them needs Numba, which small models would compile for seconds, or a second implementation.
 - Of the merge, SHA-256 is about 0.4 s. Each 24 MB of payloads also passes over the whole sum, and a larger group costs the leader's memory.
+
+## The leader's time for a round
+
+The leader's computation alone, for 5,000 updates (`experiments/cluster/version_step.py` on 4 cores, medians of 3 alternating runs).
+Eigendecompositions are 40% of the step. The [standby](../docs/architecture.md#the-standby), which `bench round` lacks, repeats most of it.
+
+| CPU seconds, `128ac4b` (0.3.1) | Merge | Step and moves |
+|---|---|---|
+| Real size, generated updates | 1.90 (2.80) | 0.99 (0.96) |
+| Real size, trained updates | 1.01 (2.33) | 0.81 (0.82) |
+| 1,625,000 parameters, trained updates | 0.19 (0.63) | 0.11 (0.10) |

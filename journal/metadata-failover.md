@@ -36,3 +36,15 @@ asked. The member that answers first becomes the preferred one, also for writes.
   out of the merge. We did not reproduce it. The client now rejects any response below the highest
   revision that it had seen when the read began. Whoever reads the segments has seen the seal, so
   that is enough.
+
+## The results of 0.2.0
+
+Three nodes on one busy machine, recorded at `d9c85936`. The commands are in `experiments/cluster/`.
+
+| Measurement | Result | Command |
+|---|---|---|
+| Longest stall of metadata writes when a node is killed (9 faults) | Median 0.16 s, worst 0.86 s. Another run of 3 faults: 0.71 s, 0.81 s | `write_stall.py --repeat-count 3` |
+| The same, paused | Median 0.75 s, worst 1.09 s. The other run: 1.06 s, 1.27 s | The same |
+| With a voter dead, from SIGTERM of another until both are ready (4 runs) | 2.4 to 3.3 s | |
+| The same, from SIGKILL of its etcd | 0.4 to 0.5 s | |
+| etcd 3.5.16, until ready after a partition of 30 s | 6.4 to 8.2 s | `partition_recovery.py` |

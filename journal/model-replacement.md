@@ -72,3 +72,12 @@ A site's budget:
   slice within 1,024 versions. Both must hold at every later pace, and also if the
   fleet grows to 50,000 devices. Any change that breaks this is refused, and the error names the minimum. That includes
   `replace-model --undo`, `restore`, and an enrollment, whose earlier batches then stay.
+
+Acknowledged updates are first applied to the old model. Without a quorum, that waits for up to two rounds, unless you pass `--allow-below-quorum`. Nodes then
+restart their processes, and training starts from the new version 0. At its next contact, a device gets the manifest and logs its residual as `retired`.
+
+- Another `replace-model` cancels an interrupted one that is not published yet. After a restore of an earlier backup, devices move back.
+
+- The settings that the replacement changed are reverted, unless you have changed them since.
+- A second `--undo` returns to the newer model. Another replacement discards the kept model, unless only that one has trained.
+- A device still needs the `initial_weights.npy` of a pretrained model. If a device has been enrolled since, the manifest must fit the limits above.

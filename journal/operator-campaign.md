@@ -86,3 +86,11 @@ under a fault. The promises are checked for each model.
 A cluster starts with 0 to 2 non-voters, and 1 to 3 gateways per node. If it has non-voters, one step stops them and
 replaces the voters' disks in turn. Half of the schedules have a step with full disks, for which a file size limit of 0
 stands: writes fail with `EFBIG`, not `ENOSPC`.
+
+A simulation runs 120 devices across the boundary of a budget day, with node faults, a fleet event,
+unreliable links and faulty devices. It fails on a violation or gap in the audit, or if no round commits within 30 s of
+the end of a fault.
+
+Three real agents train while backups, restores, rollbacks, model changes, rotations and membership changes overlap each other and meet node faults.
+`operator.log` records them. A schedule fails unless every node recovers, every action takes effect, training continues, no retired credential is accepted,
+and P1 to P5 hold for each model. No schedule has `--initial-weights` or clock jumps.

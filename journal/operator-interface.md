@@ -81,6 +81,23 @@ first attempt later. A rollback therefore names the version that the client saw,
 change names the revision of the control record. Without the latter, `pause` and then `resume` could
 end paused.
 
+## The commands' times before the record log
+
+Local nodes on a busy machine, with devices that are enrolled but idle, recorded at `d9c85936` and `b970beb1`. Times include the interpreter's start.
+The scripts are in `experiments/operations/`.
+
+| Command | 40,000 devices | 1,000,000 | Script, and runs |
+|---|---|---|---|
+| `configure --site` | 3.2 to 5.2 s | 4.3 to 4.6 s | `time_fleet_changes.py`, 3 |
+| `replace-model` | 5.6 to 7.9 s | 4.9 to 7.1 s | The same |
+| `replace-device`, `token create`, `token revoke` | 0.6 to 1.1 s | 0.8 to 1.0 s | `time_credentials.py`, 3 with 40,000 devices on an idle machine |
+| `rotate operator-token`, `rotate cluster-secret` | 0.9 s, 2.1 s | 2.0 s, 2.7 s | The same |
+| `rotate certificates` | 21 to 23 s | 74 s on separate 4-core nodes | The same |
+| `backup` | 12 to 14 s; up to 22.5 s during a round | Not run | `time_backup.py`, 3 with 40,000 devices |
+| `restore` | 16 to 23 s | Not run | The same |
+
+The backup of 40,000 devices has 861 MB, with two real-size rounds of 5,000 updates.
+
 ## Rules and constants in 0.4.0
 
 The order of changes:
@@ -93,3 +110,16 @@ The order of changes:
 A request without the header is ordered from the start of its connection, or from the previous request on it. After a
 conflicting change since then, it gets 503 and changes nothing: repeat it. The response to such a request closes the
 connection. It gets 409 for a change after its arrival, and never 412. A proxy that ends TLS hides a delay before it.
+
+An error's plain-text body names the cause. The status is 400 for an invalid request, 401 for an invalid token, 403 for an insufficient role, 408 for a body
+that takes over 60 s, and 413 for one above 1 MiB.
+
+| Status | The later change | What to do |
+|---|---|---|
+| 409 | Gave the same thing another value, was a restore, or was one of over 1,024 (128 during a large enrollment) | Decide again. An earlier attempt may have taken effect |
+| 412 | Was any other. Changes of different devices can pass each other | Repeat the request with the response's `Sparsefed-Last-Change` |
+
+The limits of `cluster.toml`:
+
+This file and a
+scenario may have up to 1 MiB, and a manifest 32 MiB. Each may have 32 levels of nesting and integers of 256 bits.

@@ -66,6 +66,28 @@ the boot spread. That is about three times what the node serves. The runs altern
 The aim is 90%. The rest found their round closed, probably because their requests share batches and the core with the admitted deferrable ones.
 With the boot spread and 9,600 devices, the node kept up, and the others lost nothing with or without marks (one run each).
 
+## A collapse that was the load generator's
+
+On [separate machines](separate-machines.md#the-record-log-on-separate-machines), three nodes that serve over 3,000 contacts/s served 1,000 of 5,500. We suspected handshakes
+of requests that were then shed. Scaled down: one node on one core of a busy machine, `bench fleet` on five others, 200,000 devices, 1,625,000 parameters, a tenth training.
+Single runs, with the contacts that were answered in the second round of 20 s:
+
+| Load generator | Offered a second | Answered a second |
+|---|---|---|
+| Retries without limit, at most 5 s apart, and a timeout of 30 s | 1,500 | 298, and it was stopped in the third round |
+| The agent's schedule and timeouts, and a bound on its sockets | 800 | 489 |
+| The same | 1,200 | 870 |
+| The same | 1,500 | 646 |
+
+The first had 73,000 sockets, and spent 82% of its time in `connect`: once the even ephemeral ports to an address are in use, Linux scans them all in each call.
+The last three differ by the machine's other load and by the node's compilation of its scan, and not in the order of their rates.
+
+**The gateway was not changed.** At 1,200 offered it accepted 3,200 connections a second, shed no request after its handshake, and answered 0.8 to 1.3 requests for each
+handshake; a contact has 1.1. The 0.8 was while the load generator sent its ClientHello late: a silent connection does not count as load.
+At 1,500, accepting and closing took about a tenth of a gateway. The retries' packets remain, and on separate machines they also cost the tunnels' CPU.
+
+A contact now fails after the agent's four attempts, and its device returns after 180 s. `failed_contact_count` has those, and their latency is only a lower bound.
+
 ## Rules and constants in 0.4.0
 
 | Limit of one gateway process | Value | Past it |

@@ -36,3 +36,10 @@ A model below 15,000 parameters needs `--daily-bytes`. `init` and `replace-model
 width, and up to 16 MiB. A single width thus allows about 80,000,000 parameters.
 
 A forked process has the lock only once it calls `run_agent`, which raises `InputError` if another agent has taken it, or if another process has run one since `open_agent`.
+
+| Name | Contract |
+|---|---|
+| The result | A trainer with one more method, `predict`. It survives simulated reboots and wipes, with its local tensors |
+| `get_telemetry()` | The rows that the device has now. Call it in each method: it has none during `create_model`, and never a test row |
+| `Telemetry` | Read-only `values[row, column]` with the target in column 0, `columns`, `timestamps` and `interval_seconds`. Values are not cleaned, and NaN marks a missing one |
+| `predict` | Returns, for each of `origin_rows` of `telemetry`, the target `horizon_steps` rows later, in the target's unit. It is deterministic, and reads no row after an origin; each evaluation checks that for one origin |

@@ -89,3 +89,66 @@ caller of the sampler, and signs that follow the change. `test_uploaded_payload_
 | An ID whose record a restore had lost could not be erased | Its revocation suffices |
 
 On three nodes with two models, an erased ID stayed only in a node's log and in etcd's write-ahead log and database file, which hold small batches of the record log.
+
+## The runs behind the figures
+
+`simulate` with 4,000 real agents at epsilon 8, on other generated series, gained 7.0, which is 3.2 points above an agent without a version. The harness adds 4.2.
+
+With 384 training devices, those that [share nothing](../docs/privacy.md#sharing-none) gained 12.4, against 12.1 if they trained too (`epsilon=0 series_count=512 first_series=128,0`).
+With 1,000 simulated agents, of which 30% shared nothing, those lost nothing against the others (0.02 points, ±0.16; `51b570a4`, one pair of runs).
+In a fleet of only 64, they held the same versions, but lost 1.1 points.
+
+R² of an informed linear estimator of the logarithm of the client count, from one update at version 0 and at version 16 (`tools.privacy.inference`, one seed):
+
+| Data | No noise | Epsilon 16 | 8 | 4 |
+|---|---|---|---|---|
+| `wifi` | 0.82, 0.80 | 0.31, 0.27 | **0.07, 0.23** | 0.05, 0.05 |
+| Built-in | 0.82, 0.60 | 0.16, 0.10 | 0.05, 0.06 | 0.01, 0.03 |
+
+## Rules and constants in 0.4.0
+
+Under local privacy:
+
+- Check-ins have the fields of sharing none, and whether the allowance is spent.
+- The upload follows its assignment after half of the remaining round, and at most 120 s. A device that is busy until then, has faulty
+  rows or fails to train sends noise of the same shape at the same time.
+- A refused update is sent again as it is. P1 to P5 hold unchanged.
+
+The file `state/privacy-count` counts samples before training starts. Only a first enrollment or a first boot writes a count of 0.
+
+| Event | Result |
+|---|---|
+| A power loss during training | The sample is wasted |
+| The count is lost or damaged, or the state is a copy, as after a firmware upgrade | Spent |
+| The enrollment directory is read-only at the first start | Spent, because that looks like a copy |
+| A restore, a rollback, a new model, a repeated `enroll`, or the files of another enrollment over the old ones | No change |
+| 365 days of uptime, with `--privacy-yearly` | Renewed. No date from the coordinator or the wall clock counts |
+| The whole directory is deleted, or the flash is rolled back below the file system | The agent cannot know. An honest cluster's record still stops it, unless a restore has lost its update or it is enrolled as a new unit |
+
+The planner divides the fleet into 32 cohorts of at most 5,000, so 40,000 devices are spent within a few hours. **Keep a new
+fleet paused until its devices have about two weeks of rows**, because each trains only once. Later devices add a version whenever they
+reach the quorum, and waiting for it is no abort and raises no alert. With `--privacy-yearly`, half of the fleet, and at most 40,000 devices,
+train at once. The others are spread over the year.
+
+Gateways give no assignment to an agent with another epsilon. They refuse a second update, and one without a sample's number of values,
+magnitude and even spread. That catches a defect, but a modified agent can still have about 50 times an honest one's influence.
+
+A replaced or rolled-back model gets only the updates of devices that are not spent.
+
+With sharing `none`:
+
+The device gets every version, and never trains. Its check-ins have only an allow-list of protocol fields, and ignore the busy
+signal. Only the processor time of forecasts can delay a contact. The quorum, the planner and the alerts expect nothing from it.
+
+- An update from before the setting is named once more for its verdict, but not uploaded. The next contact deletes the stored reports.
+
+After an erasure:
+
+| Copy | Gone |
+|---|---|
+| API replies, later backups, device tables, running nodes' `revocations/` | At once; a stopped node's at its start |
+| Record log, table checkpoints | Two table checkpoints later: about 100 batches, or up to 12,500 above 4,096 devices |
+| Index of IDs (32-bit hashes); ID search (in memory) | At the table's rebuild; at the node's restart |
+| Change log (64-bit hashes) | After 1,024 operator changes |
+| Old records and revocations, in the write-ahead logs and free pages of etcd or SQLite | When overwritten, or by a restore to empty disks |
+| Earlier backups, logs, copied directories, the site's settings and pins, the device's flash | When you delete them |

@@ -1,5 +1,105 @@
 # Independent check of the promises
 
+## The check of 0.4.0
+
+Checked commit: 57e022ebcfc1875a4442e56604228df8ef821684. All runs on it passed. No run on it or on the two sources before it found a wrong
+answer or lost data. Three of those earlier runs [failed for other reasons](#failures). A model ran them with
+[tools/promise_check](../tools/promise_check/README.md), several at a time, on 17 cores of one busy machine. It wrote none of the product,
+except the four lines of the checked commit that correct the audit. The model that led the release read those.
+
+### Promises
+
+| Promise | What each record must show |
+|---|---|
+| P1: exactly once | Each update has one verdict. A version's sums are those of the updates acknowledged on its base, and the others are staged on every node. With the linear recipe, the weights are recomputed too |
+| P2: the budget | Every payload is charged, within the budget, and a repeat is free. A real agent's interface counters stay within the budget, and no clock jump moves the day |
+| P3: no lost mass | At every index of each real agent, produced = residual + pending + acknowledged, across kills |
+| P4: durable, ordered versions | Every node ends with every version as first seen. Heads and activations never go back. Each difference gives the published weights. A stale device gets parts or a reason |
+| P5: atomic rounds | Each version has its quorum, unless an operator consented |
+| P6: telemetry stays local | Decrypted requests have only the protocol's fields, coarse error ratios, and no marker value |
+| Pins and rollouts | Each reply names the versions that a separate model of the operator's changes selects. An agent serves published weights, switches after a whole transfer, and raises its number also on a return. A check-in with only a comparison gets no transfer |
+| Rollbacks | Each publishes its target's weights once. No later part or assignment leads to an undone version |
+| Several models | P1 and P3 to P6 hold for each of two models, whose requests race for one record. P2 holds for their sum, and the added model leaves the default one's share |
+| Sharing `none` | The agent sends no update and no report, and no such device is assigned |
+| Minimum update count | No version changes a shell that fewer than 4 updates cover |
+| Revoke, erase, pause, settings | A revoked device is not served. No node lists an erased ID. Replies follow the accepted settings |
+| Failure model | No fault postpones a contact by minutes if bytes are ample. After the faults, each model gets three new versions |
+| Backup, rotation, restore, new model, upgrade | `lifecycle` and `tools.upgrade_check` check P1 to P5 across them, with the campaign's checks, which are part of the product |
+| Local privacy; control groups and the gate | Only the product's own audit, in one simulation each, before the audit's correction |
+
+Not observed:
+
+- The brief's scale and hardware: 40,000 devices, 5,000 updates in a round, 65 MB, memory tiers, separate machines and slow disks.
+- A real power loss. Processes were killed, so no unsynced write was lost.
+- UTC midnight on the real clock. Only simulations crossed one.
+- The randomizer's distribution, the impact figures, and the gate's decisions. No rollout was promoted or aborted by evidence.
+- Erasure beyond the device list, a site's `sharing`, tags, and pins across a restore.
+- That a repeat is free for a device with two models, since the other model's charges can come between two replies.
+- The default optimizer's arithmetic, forecast quality, telemetry input, the width and its hooks, and quarantine.
+
+`docs/guarantees.md` keeps every promise of 858edc4b, and every test that it names exists. P2 has become stricter for tiny budgets and wrong clocks.
+The new features add limits: P6 lists three more reports (an own trainer's loss, comparisons and impact counts) and rows in `/dev/shm`, and
+`remove-model` deletes staged updates and residuals. Comparisons are sent by default once the gate is on.
+
+### Runs
+
+Counts are the sums of both models, and updates are the acknowledged ones. Requests include attempts without a response.
+
+| Commit | Seed | Run | Voters | Faults | Requests | Updates | Versions | Result |
+|---|---|---|---|---|---|---|---|---|
+| 57e022eb | 61020 | `local`, linear recipe, flash errors | 1 | 23 | 39,174 | 1,182 | 121 | Passed |
+| 57e022eb | 61021 | `local`, default recipe | 3 | 19 | 34,042 | 1,486 | 162 | Passed |
+| 57e022eb | 61022 | `local`, linear recipe | 5 | 14 | 28,558 | 1,319 | 155 | Passed |
+| 57e022eb | 61023 | `lifecycle`: backup, rotation, restore, faults, new model, faults | 3 | 6 | | | | Passed |
+| 57e022eb | 61024 | `tools.upgrade_check` from 0.3.1 | 3 | | | 219 | | Passed |
+| 57e022eb | 61025 | `tools.bit_flips` | 3 | 15 | | | | 9 intact, 6 repaired |
+| 57e022eb | 61102, 61130, 61131 | Campaign: 3 simulations | 3, 5 | | | | | Passed |
+| b9975672 | 61010 | `local`, linear recipe, flash errors | 1 | 21 | 34,577 | 469 | 71 | Passed |
+| b9975672 | 61011 | `local`, default recipe | 3 | 13 | 27,684 | 528 | 101 | Passed |
+| b9975672 | 61012 | `local`, linear recipe | 5 | 10 | 19,577 | 376 | 62 | Passed |
+| b9975672 | 61017 | `local`, linear recipe | 5 | 10 | 27,336 | 1,133 | 155 | Passed |
+| b9975672 | 61007 | `local`, 1,300,000 parameters, flash errors | 3 | 12 | 28,483 | 659 | 99 | Passed |
+| b9975672 | 61008 | `local`, dense, 7 nodes | 3 | | | | | **No result** |
+| b9975672 | 61008 | The same, with the corrected recorder; 76 partial sums | 3 | 15 | 25,094 | 939 | 107 | Passed |
+| b9975672 | 61013 | `lifecycle`, the same steps | 3 | 5 | | | | Passed |
+| b9975672 | 61014 | `tools.upgrade_check` from 0.3.1 | 3 | | | 243 | | Passed |
+| b9975672 | 61018 | `tools.bit_flips` in the record log, with failures | 3 | 20 | | | | 9 intact, 11 repaired |
+| b9975672 | 61019 | `tools.bit_flips` | 1 | 20 | | | | 13 stopped, 7 unaffected |
+| b9975672 | 61009 | Simulation: 90 devices, epsilon 8, a restore | 3 | 2 | | 38 | 8 | Passed |
+| b9975672 | 61015 | Simulation: 60 devices, the gate, control groups | 3 | 3 | | 165 | 28 | Passed |
+| Both | 61100 to 61118 | Campaign: 10 simulations, 9 of operations | 3, 5 | | | | | 61102 and 61111 **failed**, 17 passed |
+| 883d6341 | 61000 | `local`, linear recipe, flash errors | 1 | 25 | 39,150 | 1,165 | 124 | Passed |
+| 883d6341 | 61001 | `local`, default recipe | 3 | 17 | 31,030 | 1,247 | 171 | Passed |
+| 883d6341 | 61005 | `local`, linear recipe | 3 | 17 | 27,667 | 1,292 | 165 | Passed |
+| 883d6341 | 61002 | `local`, linear recipe | 5 | 14 | 29,585 | 1,222 | 130 | Passed |
+| 883d6341 | 61003 | `lifecycle`, the same steps | 3 | 7 | | | | Passed |
+| 883d6341 | 61004 | `tools.upgrade_check` from 0.3.1 | 3 | | | 248 | | Passed |
+| 883d6341 | 61006 | `tools.bit_flips`, with failures | 3 | 20 | | | | 5 intact, 15 repaired |
+
+The commit is that of `src/`. b9975672 differs from 883d6341 only in `benchmark/round.py`, and from the checked commit only in `audit/charges.py`.
+The campaign's checkout moved from 883d6341 to b9975672 during its first seeds. It was stopped after 19 of 24 seeds, to free the cores for the checked commit.
+
+On the checked commit, nine real agents spent their whole budgets of 119,992 bytes. Their interfaces counted 44 to 81% of that, because the meter charges each failure
+with all that can still arrive, and keeps 25,600 bytes for retransmissions. Scripted devices sent 329 check-ins with only a comparison, but real agents only one
+(six in the earlier runs).
+
+### Failures
+
+- **Seed 61102: a false alarm of the audit.** A device's first check-in after midnight was charged 743 bytes, once, and its reply was lost. The repeat got only
+  the new day, and the audit took that reply for the whole transfer. It now waits for the next one (`test_repeat_after_midnight_may_get_only_the_new_day`).
+  The failed record has no violation on the checked commit, and the seed passes.
+- **Seed 61111: the campaign gave up too early.** After `replace-model`, one update was staged below the quorum of 2, so `rollback` was refused, as documented.
+  The campaign tried three times in 4 s, and the second update was acknowledged 0.03 s before the last attempt ended. Nothing was changed, so this can recur.
+  That schedule ended before its final checks, and was not repeated.
+- **Seed 61008: an error of the recorder.** Its added model inherited the dense recipe, so the cluster rightly refused the lower budget.
+
+### Planted defects
+
+The checks found 15 of the tool's 16 defects, on one node (seeds 60003 to 60005 before the last changes of `src/`, and 61016). `drop_partial_sums` was not run. `pin_undone_versions` and
+`ignore_quorum` were each missed once, and found with another seed. In the first miss, no accepted change named an undone version. The second was not examined.
+
+Two new rules were corrected in those rehearsals: an erased unit has no site, and so no site's pin, and an agent need not switch after a repeat that can lack parts.
+
 ## Checks during the work on 0.4.0
 
 A model that wrote none of the redesign ran `tools/promise_check` and the campaign on 4 to 12 cores of one overloaded machine. It also
@@ -47,7 +147,7 @@ repository. "History" records real agents and scripted devices under load. "Oper
 | 42005 | Operator | 5 | 8 | 2,309 | 121 | | Passed |
 
 The harness had set the only node's clock back by 30 s without recording a wrong majority. All 900 flagged replies follow that clock,
-as [documented](../docs/clocks.md#when-clocks-are-wrong). The history checker detected all 16 planted defects in each record; the operator
+as [documented](../docs/failures.md#wrong-clocks). The history checker detected all 16 planted defects in each record; the operator
 checker plants none. Wire bytes reached at most 94.8% of the budget. The restores of the first three history seeds lost 271 updates that were
 acknowledged after their backups.
 

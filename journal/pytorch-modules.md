@@ -41,3 +41,16 @@ lattice is known. All own models get a weight decay of at most 0.003, and larger
 
 The default budget of a small model, 10/65 of its size, pays for only a few versions a day. All figures here have 10 MB or more.
 `ModuleTrainer` has no rows with times, so it scores no rollout, and follows the decisions.
+
+## Losses against central training
+
+The test loss of [PyTorch modules](../docs/own-models.md#pytorch) with 17,000 to 36,000 parameters and the default recipe, at `77b8201e` to `adc7250d`, with one seed for each row.
+In parentheses is the best loss of central training with Adam. One device has 1 GB a day and rounds of 1 s; the fleet has 10 MB, and three tiers.
+
+| Run | Versions | MLP | TCN | LSTM |
+|---|---|---|---|---|
+| A real agent and cluster, on a nonlinear function | 450 | 0.053 (0.050) | 0.063 (0.059) | 0.046 (0.046) |
+| `python -m tools.learning.modules`, one device, on generated traffic | 300 | 0.051 (0.050) | 0.050 (0.048) | 0.049 (0.049) |
+| The same with 32 devices, for the worst width | 300 | 0.100 (0.096) | | 0.099 (0.097) |
+
+After 300 versions, the TCN of the first row was still 17% above its central loss.

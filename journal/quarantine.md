@@ -197,6 +197,21 @@ anomalous, and size alone is no anomaly.
 An anomalous update adds 1 to the device's score, and any other subtracts 1. Quarantine starts at 3
 and ends at 0. The score is in the device's record, so it survives restarts and leader changes.
 
+## Faulty fleets with 0.3.0
+
+All fits were frozen in the test period.
+
+`python -m tools.faulty_fleet examples/wifi/scenario.toml --seed 51 --output-directory DIR` at `f0344ad`: 2-day runs in which
+some devices send sign-flipped or constant updates at the norm bound, from day 0 or day 1. No healthy device ended in quarantine.
+
+| The worst of four runs | 20% faulty | 35% faulty |
+|---|---|---|
+| Lowest gain at any evaluation, % | 7.8 | 7.3 |
+| Final error over a run without faults, % | 1.3 | 0.6 |
+| Faulty devices in quarantine at the end | 18 of 20 | 32 of 35 |
+
+Generated fleets lose more: with 35% faulty from day 0, the error ends 2.2 to 2.5% higher (without sockets).
+
 ## Rules and constants in 0.4.0
 
 A gateway compares each unusually large update with those of other devices, and with the same device's previous one.
@@ -235,3 +250,11 @@ Reports on a version that has not been published are ignored.
 
 A quarantined device sends a probe update in one of 8 turns, which is applied like any other. Three normal probes end
 the quarantine. In a large fleet, a device without turns probes whenever its time in quarantine has about doubled.
+
+A quarantined device sends a probe update in one of 8 turns, which is applied like any other. Three normal probes end the quarantine.
+
+If a clear majority of at least 5 devices finds the model worse than their own regressions, the cluster logs `model_worse_than_regression`. `status` and
+`SparsefedModelWorseThanRegression` then name the last version that was at least as good. Training continues, and nothing is rolled back until you run
+`sparsefed rollback VERSION`. That version is retained for up to 16,384 versions. After that, or if none was good, the alert names version 0.
+
+For its first 100 versions, a model that is still poor gets only a notice.

@@ -59,6 +59,28 @@ kills when the run's time ended. Each cold start on the old database cost 40 to 
 repair of thousands of batch blobs and their replay take about 20 s each. A restart is bounded by the imports (1 s) and by Numba (2 s). An upgrade's outage
 is half the check of the old database, which is in Python and visits every revision.
 
+## Enrollment and rebuilds on separate machines
+
+Enrolling 10,000,000 devices took 968 s there, and we guessed a chain of round trips. But `provision` keeps its controller 87% busy, with a flat profile. The benchmark
+was slower than that: the same controller also answered the other shards' reads of their secrets, and was idle while the next request was built. Both are changed, and were not timed apart.
+
+A rebuild without a table checkpoint took 146 s, and replays the enrollment's batches. A batch of only new records now skips the table's journal, and records are packed in arrays.
+The files have the same bytes. Three alternating runs on a busy machine, in µs a record:
+
+| | Before | After |
+|---|---|---|
+| Applying 16,000 new records | 7.1, 6.6, 7.0 | 2.5, 2.4, 2.6 |
+| Loading a checkpoint's chunk | 5.8, 5.3, 6.3 | 2.5, 2.3, 2.3 |
+| Applying 5 changed records | 58, 59, 60 | 70, 71, 80 |
+| `provision_devices` of 320,000 on three nodes, wall time | 55, 54, 48 | 43, 37, 42 |
+
+The rest of an enrollment is one Python thread that builds, signs and encodes each record. Only several controllers at once would shorten it, and their transactions conflict.
+
+Under load there, `status` took 4 s when called every 11 s, which suggests that it waited its 3 s for a scan and then returned the previous one. After a scan of over 2 s, a request now
+gets totals of up to 30 s at once, and starts the next scan. Totals that are always under 10 s old would need a scan of 10,000,000 rows every few seconds on every node.
+
+**Not changed.** The check of etcd's database before a migration is what finds flipped bits, and has no cheap part to remove.
+
 ## Latency after a fault
 
 `time_large_fleet.py --device-count 200000 --contacts-per-second 150 --gateway-count 1 --process-count 1` on three cores of a busy machine, single runs. At that rate

@@ -82,3 +82,19 @@ sockets or quarantine, the inner gain is 4.26 instead of 4.45.
 [calibration.md](calibration.md) has the cause of the worst bins, and [pretraining.md](pretraining.md) what restored the minutes.
 `sessions2` is the only generator that ran through `simulate`; the run on `builtin` did not finish. The new shares were not
 measured with older formats.
+
+## Mixes of the final forecast: rejected
+
+The fleet's forecasts on the inner split, after 0.15 days or 0.04 on the generators, with one seed. `experiments/learning/residual_stacking.py` has the regression on earlier errors.
+
+| Gain | `wifi` | `cesnet` | `abilene` | `builtin` | `sessions2` |
+|---|---|---|---|---|---|
+| Unchanged | 6.17 | 0.35 | 2.36 | 12.09 | 4.25 |
+| A fifth of the distribution's mean | 6.09 | 0.43 | 2.42 | 12.19 | 4.23 |
+| That, and a tenth of the reference regression | 5.92 | 0.52 | 2.44 | 12.11 | 4.13 |
+| Plus 0.05 of the distribution's standard deviation | 6.13 | 0.48 | 2.41 | 11.95 | 4.13 |
+| Plus the device's mean error of 2,000 rows | 6.14 | 0.42 | 2.43 | 12.08 | 4.22 |
+| A device's ridge regression of its errors on the lead of the branch | 6.07 | 0.34 | 2.41 | 12.09 | 4.27 |
+| The same on five leads | 5.23 | 0.13 | 2.35 | 11.04 | 3.76 |
+
+What gains on the spiky sets loses on `wifi`, and nothing gains the 0.4 points that `abilene` lacks. The forecast stays as it was.

@@ -33,3 +33,12 @@ budget. Its other assertions are the same. `init` has since accepted 7,000 bytes
   with 0.3.1.
 - **A partial download whose first moves have expired.** The setup waits 90 s for 10 versions. Under load these took 93 s, also with
   0.3.1. It timed out on 077af971, where a copy that waits 150 s passed.
+
+## After rollouts, privacy and several models
+
+The 84 scripts for nodes, devices and commands ran again, on commits from e6d7c404 to 73fd7bc0. 78 passed unchanged, two of them only
+when repeated, five passed as copies, and the one with mixed releases stays dropped.
+
+- On an overloaded machine, the interrupted `add-node` showed its bug once. The command forgot its pending node before it printed the
+  result, which 1fe9d355 reorders. The other repeated script had reached its time limit.
+- Three copies follow moved internal names. One does so too, and hides a log entry in place of a device's key. One waits 200 s for its setup.

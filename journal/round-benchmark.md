@@ -17,3 +17,8 @@ product.
 - **Two bugs of the benchmark itself.** Taking every third device gave each of three shards a single
   tier. And a fixed wait for version 1 was too short for a fleet of three, whose first round keeps
   its old deadline; the check of the sum caught that.
+
+## A cohort below the quorum
+
+With the choice of turns, the default options gave a cohort of 4,998 against the quorum of 5,000. At `a9742bf7`, three runs therefore reported 1,407 to 1,477 updates/s
+with `verified` false. A smaller model reproduced it: the round had no version. `b9975672` widened the margin, and [the verified round](../docs/performance.md#comparison) is slower.

@@ -80,3 +80,17 @@ A CSV file:
 | Counters | As in a whole file, but without later rows as evidence. The first decrease after a start is a reset, never a wrap |
 | A replaced or rewritten file | It adds only the rows that are dated after the newest one. That applies if it starts with several lines (over 12 if it was seen empty, or at a start) or, without a reboot, with a copy of a stored row |
 | Local times | If an outage ends within the repeated hour of daylight saving time, the file's modification time decides the pass. Prefer UTC offsets |
+
+The agent stores its own copy of the last 28 days, at most 12,096 rows, and never revises a stored row. Rows wait in `/dev/shm` and reach the flash
+once an hour and at SIGTERM, so a kill loses none. After a power loss, the missing rows are read again from the input file, without forecasts.
+
+- A column in `--counter-columns` gives its increase per interval. That is missing after a reboot, a decrease or a gap of 1.5 intervals, so use 64-bit counters.
+
+If you change a read option, the agent stops using the rows that it stored with the old one. `--counter-columns` and `--negated-columns` affect only
+their columns, and `--interval-seconds`, `--gauge-columns` and `--state-columns` affect none.
+
+**The busy signal.** While the file named by `--busy-file` exists, training pauses. A contact waits for up to two rounds, and then only downloads, so
+that a rollback arrives. If the round's deadline comes first, the device uploads the steps that it has finished.
+
+**The clock.** The agent needs no correct wall clock, except that it does not train on rows with wrong dates. Budget days and deadlines
+follow the coordinator's replies and the uptime. A certificate needs only the signature of the cluster's authority, whatever its dates and names.

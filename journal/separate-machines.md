@@ -200,3 +200,50 @@ A rate between 3,000 and 5,300 without retries was not tried, so the capacity of
 its start. The p99 of the next 10 s was 2.0 s, and 3.1 s over the whole run.
 
 At 1,000 contacts/s the median check-in took 0.5 s, which is longer than at 3,000, because small batches wait for the whole [pacing](batch-pacing.md) delay.
+
+## The figures of the run at cf519d4
+
+`scenarios/unscaled-fleet.toml` in [attached shards](../docs/simulation.md#shards-on-other-hosts): 40,000 real agents at 900 sites,
+at real size, for 4 simulated hours. One run at `cf519d4`, on three 8-core nodes and 997 one-core VMs, took 22 minutes.
+The leader was killed during a merge, a follower was partitioned, and a leader lost power.
+
+| Figure | Result |
+|---|---|
+| Every tier at the target | From day 0.03, the third evaluation, after 327 kB per device |
+| Final gain by tier, on 256 devices | 13.5%, 13.5%, 13.7% |
+| Versions, applied updates | 96, 163,760 |
+| Most wire bytes of a device | 1,857,122 |
+| [Audit on three hosts](../docs/simulation.md#audit-on-several-hosts) | No violation and no gap, in 52 s with the copying |
+
+**Only the first 75 minutes used the default pace.** To limit the cost, `configure --round-seconds 480 --cohort-size 1000`
+then slowed the fleet. The simulator's bursts saturated the nodes' network, and the leader changed 13 times without an
+injected fault.
+
+## The record log at the release
+
+Questions 1 and 2 again, at `01de0ec2`, with a load generator that retries like an agent and bounds its sockets. One run each, on the same kind of VMs.
+
+**1. Verified, but the p99 is 1.5 s instead of 1.** 6,298,153 contacts in 35 minutes, of which none failed. The time that the nodes' hosts took explains much of the tail:
+
+| Cores that the worst node lost in a round | Rounds | With both p99 under 1 s | Median of the larger p99, s |
+|---|---|---|---|
+| Under 0.3 | 41 | 30 | 0.70 |
+| 0.3 to 0.6 | 28 | 22 | 0.76 |
+| 0.6 to 1 | 18 | 6 | 1.13 |
+| Over 1 | 18 | 0 | 2.05 |
+
+The slow rounds without such a loss were not analysed. The backup and the table's checkpoint fell into the run. Nodes declared themselves slow three times, and the leader changed once, without
+an injected fault. `status` took 3.9 to 4.2 s under that load. With the totals of the last scan (`883d6341`) and no load, it took 1.1 to 2.7 s, of which 0.6 s start the interpreter.
+A node with an empty disk rebuilt its table in 67 s, but served only after 127 s, because it first copies its 6.8 GB of blobs.
+
+**2. About 2.4 times, with a caveat.** Each run has 1,000,000 devices and lasts 100 s. The three nodes are the nine's voters. Every sum was exact.
+
+| Nodes | Offered | Served | Shed, % | Check-in median, p99, s | kB sent a contact |
+|---|---|---|---|---|---|
+| 3 | 3,400 | 3,367 | 2.4 | 0.84, 16 | 27 |
+| 9 | 6,500 | 6,410 | 1.2 | 0.46, 10 | 13 |
+| 9 | 8,500 | 8,092 | 10.5 | 1.41, 34 | 11 |
+
+The faster runs send fewer bytes a contact, which favors them, because the tunnels' cost follows the bytes. Only the second run sheds little enough to count as verified. Its p99 is that of its first round;
+one shard had 0.8 to 1.9 s in the last three. Three nodes that were offered 5,500 served about 2,600 by one shard's count, instead of the earlier 1,000. I stopped that cluster before two
+shards had ended, so its sums were not checked.

@@ -87,3 +87,25 @@ A cluster with one model, before and after the change (`bench fleet`, 3,000 devi
 spread of the earlier runs. A stored record has 2 bytes more.
 
 The campaign's four model steps passed for seeds 5 and 6, alone on three nodes, with 113 and 50 acknowledged updates of the added model.
+
+## Rules and constants in 0.4.0
+
+The device's wire meter and the coordinator's ledger both keep a model's unspent share from the others, whatever those
+download, retry or lose.
+
+- Each share must leave the meter's room for retransmissions: 7% of a budget of 100 kB, 3% of 1 MB, and 1.3% of 10 MB.
+- On the day of a change, a model gets at most what the others have not already spent.
+
+One model makes a contact at a time, and all of them forecast meanwhile. The default model goes first, and an added model
+stops training once the default one's contact is late by 5% of a round. An added model's error stops only that model.
+
+Each added trainer runs on a thread of its own, while the agent waits and polls
+its `Host`. If it has not returned 2 s after the default model's contact is late, the
+agent drops that training. The model then only downloads, until the call returns.
+
+- The leader and the standby hold all master weights, and merge an added model without other nodes.
+- An added model's totals decode every device record, so they are slower than the default model's.
+- If the default model's training takes a device's whole round, the added models get no time there.
+- An added model's transfer is not interrupted, so on a slow link it can delay the default model's contact.
+
+A device without the model's trainer, or with an earlier agent, counts as never seen in an added model's `status`.

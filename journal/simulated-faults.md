@@ -57,3 +57,14 @@ starved: 9,984 updates against 12,462, and an error of 0.4055 against 0.3982. I 
 500 updates of 1% to cover nearly every weight, but devices mostly pick the same indices, so an exact delta
 was only 2 to 5 kB, and 83% of the default's bytes were headers. At 400,000 parameters payloads dominate,
 as they do at real size, and the exact delta is 18 times the bounded one.
+
+## The included scenarios before 0.4.0
+
+Recorded at `80b6d587`. `sparsefed simulate scenarios/NAME.toml --output-directory DIR`: one run each, on a busy machine. No run had a violation.
+
+| Scenario | Result |
+|---|---|
+| `retry-storm` | 948 updates applied, 860 repeated requests, and at most 27,054 of 40,000 wire bytes per device-day. Gain 9.7% |
+| `merge-crash` | The next commit came 1.3 to 9.2 s after each of the seven faults. Gain 11.4% |
+| `dense-downlink` | Deltas of at most 1,622 bytes. 125 refusals over budget; 55 rounds committed and 3 aborted. Gain 13.6% |
+| `dense-downlink-naive` | Deltas of up to 37,064 bytes. 224 refusals over budget; 10 rounds committed and 48 aborted. Gain 9.6% |

@@ -194,20 +194,55 @@ final evaluations, and 7 s for the audit and the report.
 - At real size, an update of the smallest tier takes 243 ms in the trainer, half of it in matrix products, and 81 ms around it. Top-k is 1.4% of the whole, and the
   largest line of the residual's log 3% (`experiments/device/contact_cost.py`). I changed neither.
 
-Not built: an audit during the final evaluations saves at most 4.5 s, and holds the shards' memory meanwhile. Fits ahead of a contact would mostly be wasted, because
-only a tenth to two thirds of the devices that wake in a window train.
+## Prefetching between the windows
+
+`tools.time_profile.local` times a local run. It showed two guesses to be wrong. At `e6d7c404`, 4,000 devices had 32 shards and kept 21 to 23 cores busy, so more shards are no remedy.
+And fits ahead of a contact are not mostly wasted: at the fast pace, three quarters of the check-ins or more lead to an update.
+
+| Change | What it gains alone |
+|---|---|
+| Between windows, a shard fits and draws the samples of its next 32 contacts (0.7 MB each) | It moves half of the shards' CPU time out of the windows. With 120 devices, 89% of the trainings had their samples, and 15% of the prefetches were not used |
+| The shards' processes audit, and Matplotlib loads while the nodes start | The demo's audit and report take 2.8 s instead of 7.0 |
+| A cold-start series skips the signals that it replaces with zeros | An update takes 69, 65 and 72 ms instead of 72, 70 and 89 on a busy machine, with identical weights. Real agents gain too |
+| On budgets from 1 MB, a device trains as soon as it has its reply | Meant for the main job's burst of check-ins. Not timed alone |
+| Each of the 8 attached observers downloads 2 versions instead of 8, and the audit joins them | Not timed: only separate machines show it |
+
+| 32 idle cores, one run each | Wall time, s | CPU, s | In windows, s | Updates | Gain, % |
+|---|---|---|---|---|---|
+| 4,000 devices for 0.02 days, before | 113 | 2,589 | 80 | 15,188 | 11.0 |
+| After | 89 | 2,529 | 58 | 15,188 | 11.0 |
+| The demo, before | 59 | 868 | 32 | 2,428 | 10.9 |
+| After | 51 | 865 | 29 | 2,399 | 11.2 |
+| After, with evaluations at niceness 19 | 48 | 831 | 28 | 2,401 | 11.0 |
+| After, with evaluations in `SCHED_IDLE` | 48 | 838 | 26 | 2,404 | 11.1 |
+
+The later runs also have the gate's comparison in the delivering contact, and overlapped training on these small budgets too. Lower priorities were not kept: they gain 6% in single runs, and starve on a busy host.
+
+**The overlap failed on small budgets.** While one device trains, another reads its reply late, and gets a tail loss probe of 800 bytes. Two runs of 30 devices had 21 to 27 retransmissions, against 0 to 4 without it.
+
+**A race made equal runs differ.** The leader announced a window, and only then took its steps at the window's start. A new budget day changes the plan there, so the first check-ins
+got either plan: 193 to 203 updates in 12 runs of one scenario. I first blamed TCP's acknowledgements, until devices with equal wire bytes got different assignments. The leader now announces the window
+after those steps, and 8 of 8 runs had the same messages.
+
+**What stands in the way** of a third of 0.3.1's time:
+
+- **4,000 devices are bound by the CPU:** 2,529 s on 32 cores are 79 s of the 89. An update's profile is flat. Its largest lines are the pretrained branch's products (6%), and the stacking of inputs,
+  the sort for rolling medians and the network's products (5% each). An evaluated device costs 2.3 s, with the same largest line (7%).
+- **The demo's CPU time alone needs 27 s,** which is the aim, and its 94 windows are serial. Their last shards waited 12 s for gateways and computed for 17 s. Between them, 60 merges took 5 s
+  and the other commits 6 s. The start takes 3 s, the final evaluations 4.5 s, and the audit and the report 3 s.
+- At real size, matrix products and kernel updates are 43% of a contact, and zlib for the residual's log 13%. A cheaper log needs another file format.
 
 ## The duration of CI
 
 Of 1,508 s, the suite took 1,152, the lowest versions' tests 113, and installations and lint the rest. The downloads now run together, packages are compiled on all cores, and lint and the lowest versions
 run beside the suite. Tests of over a minute start first, from `tests/durations.json`. A guess that was wrong: Numba is no fixed cost of a test's cluster, because small models use no kernel.
-A node's 1.5 s are imports. More than 16 workers were not tried, because a test that fails under load costs more than the minutes.
+The tests of `make test-quick` take 1,262 s in all, or 80 s on each of 16 workers. A node's 1.5 s are imports. More than 16 workers were not tried, because a test that fails under load costs more than the minutes.
 
 ## Rules and constants in 0.4.0
 
 The simulated clock moves in windows, which end at each round's deadline, at each whole hour, and in the middle of a
 round whose cohort may be wholly online. A shard runs every device step that is due in the window; transfers and training advance each
-device's own time. The next window starts when all shards have finished and the leader has published.
+device's own time. The next window starts when all shards have finished, and the leader has published and has nothing to do at its start.
 Results therefore do not depend on the host's speed. They can differ slightly between runs, because TLS
 signatures and TCP acknowledgements change the wire bytes, which decide the last contacts of a device that has nearly
 spent its budget.
@@ -225,3 +260,8 @@ the built-in forecaster while the rounds continue.
 Leases and request timeouts use real time. When a request fails because of the cluster, the device's
 shard waits in real time until the cluster answers, so an outage of seconds does not cost simulated
 days.
+
+Unlike in a real fleet, there are no TCP retransmissions, and a round can be sealed early only at its middle.
+
+- If a shard is silent for 30 s, the clock continues, and its devices count as offline.
+- A shard keeps its devices in memory, so it cannot be restarted, and each run needs a new cluster. 40 devices at real size take 1.7 GB.

@@ -100,3 +100,5 @@ hourly, and gateways collect writes for as long as a commit takes, up to 4% of a
 Load or distance that affects all nodes makes none slow. A node that has always been more than 150 ms from the others
 serves devices, and gives up only etcd's leadership. With an empty disk, it learns its earlier round trips from the voters. Only a node with a new name or
 host takes a delay at its start for its distance, until the delay ends.
+
+A full link that delays a node's probes for over 2 s makes it isolated. In 34 minutes at 5 Mbit/s that happened once, and 0.14% of the requests got status 503.

@@ -19,3 +19,14 @@ Creating a cluster fails if a tensor with one of these PyTorch names lacks its f
 | A factor of `weight_norm` (`original0`, `original1`, `weight_g`, `weight_v`) | `initial_value` or `initial_scale`, unless you give initial weights |
 | Two consecutive matrices of any name whose shapes can be multiplied, as in LoRA or an MLP; or all of several matrices | `initial_scale` for one of them, unless you give initial weights |
 | An integer buffer, such as `num_batches_tracked` | `local=True` |
+
+`init` refuses a manifest that is unlikely to train, and names the field to set:
+
+| Tensor | Needs |
+|---|---|
+| Stacked gates of an LSTM, a GRU or a fused attention projection | `block_counts`, such as `(4, 1)`, so that a slice has a part of every gate |
+| A normalization weight, or a factor of `weight_norm` | `initial_value`, unless you give initial weights |
+| Two matrices that are multiplied, as in LoRA or an MLP | `initial_scale` for one of them, unless you give initial weights |
+| An integer buffer, such as `num_batches_tracked` | `local=True` |
+
+A checkpoint may have at most 1 GiB, at 9 to 16 bytes a parameter, which allows about 80,000,000 parameters at a single width.

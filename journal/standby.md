@@ -94,3 +94,8 @@ with the contender's own latency, and on saturated links or slow disks. Time wit
 The lease only avoids duplicated work. Every state change is a compare-and-swap, so two leaders or a paused gateway
 cannot give a wrong result. A leader whose step fails throughout 10 renewals logs `leader_makes_no_progress` and releases
 the lease.
+
+The standby holds the master weights too, so it needs as much memory as the leader. If a version is overdue, it publishes that version and logs
+`version_overdue`. It takes the lease after about 3 s without a renewal. Aborts and rollbacks wait for a leader.
+
+A leader whose steps keep failing logs `leader_makes_no_progress` and releases it.

@@ -89,3 +89,16 @@ Days until every tier of 4,000 generated devices reaches the target and keeps it
 
 The factor fell from about 2 to between 1.4 and 1.8, because the changes that made the default faster helped `stc` more.
 On 10 MB, `stc` needs 4 to 5 times the bytes. On `wifi` it keeps the target sooner with all three seeds.
+
+## The result with 0.3.0
+
+[The runs on generated traffic](first-day.md#budget-days-to-target-with-030) have the method.
+
+The default is **1.4 to 1.8 times sooner than `stc`**, which has the same inputs, guard, pace and update size, and
+more tuning trials. **On `wifi`, `stc` keeps the target sooner.** There, with `full_history`, 100 kB and the
+pooled target of 7.66%:
+
+| 100 real access points, 4 days | First crossing, days | Kept from | Final gain, % |
+|---|---|---|---|
+| `default` | 0.013, 0.020, 0.010 | 0.048, 0.067, 0.019 | 8.4, 8.7, 8.5 |
+| `stc` | 0.015, 0.018, 0.010 | 0.028, 0.018, 0.015 | 8.7, 8.6, 8.6 |

@@ -77,7 +77,7 @@ for `sparsefed cluster recover`.
 | A node restarts after SIGTERM, or one of its processes crashes | It continues from its own disk, also while other voters are dead |
 | No matching record, and the others have a quorum | It discards its etcd data, and votes once it has caught up |
 | No record and no quorum, and all voters run | They compare their logs, and start a set in which the newest must win. Disks from before a restore count as empty |
-| A disk is empty, old or [corrupt](../docs/storage.md#checks) | The node repairs it before it opens the device port |
+| A disk is empty, old or [corrupt](../docs/failures.md#damaged-disks) | The node repairs it before it opens the device port |
 | A configuration directory is old | The node updates it, unless its certificates are revoked |
 | A disk is full | Writes go to the other nodes until there is space |
 | etcd reaches its quota | The voters are unready while they free space |

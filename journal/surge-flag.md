@@ -204,3 +204,9 @@ CESNET test period, so the CESNET figure is not from held-out data; the generato
 `surge_probability` is the probability that the forecast row is an onset. A classifier that the fleet trains computes
 it, and a local logistic regression corrects it. The local part works alone without a version, with `forecaster_format`
 1, or if the shared part is worse than a constant. With fewer than 16 rows, the probability is 1.1% and no flag is set.
+
+With fewer than 16 rows, no flag is set.
+
+Once 3 devices have 3 days of rows, the fleet shares one threshold. Until then, each device sets its own.
+
+`upper_forecast` is the 90% quantile of the target in rows that are not idle. It is at least `forecast`, and otherwise at most 1.5 times the device's highest row.

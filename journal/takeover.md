@@ -118,3 +118,37 @@ of the time. That round kept 69% of its updates. 20 of 120 agents used up their 
 **A second fault during a rejoin,** before the verification resumed. A killed voter returns as an empty learner, and voted again after 34 to 39 s in four of five cases. In the
 fifth, another node failed after 44 s, and then every 40 s. Each fault restarted the comparison of all keys and was an outage. The learner
 had not voted 180 s after the last one, of which 140 s had the delays of three sites.
+
+## The results of 0.3.0, before the record log and the standby
+
+`python -m tools.slow_nodes attach --remote-agents`: 120 real agents on their own machine, whose trainers replay real changes,
+beside the load of `bench fleet` at 280 contacts/s. Real size, rounds of 20 s, separate 4-core virtual machines. The faulty node
+leads etcd and the rounds. Medians of 3 faults of 12 to 15 s (worst), or both of two. ~ marks a draft of that commit.
+
+| Devices | Fault | Check-in p99, s | Verdict p99, s | The round's updates | Wasted bytes | Commit |
+|---|---|---|---|---|---|---|
+| 1,000,000 | None (most rounds) | 0.6 to 1.0 | 0.4 to 0.8 | | | `1903a26` |
+| 1,000,000 | Paused in mid-round | 1.9 (1.9) | 2.3 (2.6) | 96% | 2.1% (2.6) | `d508f36` |
+| 1,000,000 | Killed silently, just before the seal | 1.8 (2.0) | 0.6 (0.8) | 96% | 2.1% (2.5) | ~`7503d72` |
+| 1,000,000 | Paused at the deadline | 2.2 (2.3) | 0.5 (0.7) | 95% (94) | 2.2% (2.8) | `1903a26` |
+| 1,000,000 | After the seal: paused; killed | 2.3; 1.9 | 0.8; 0.7 | 95; 94% | 2.8; 1.5% | ~`8e08896` |
+| 1,000,000 | 300 ms of delay | 1.8 (2.5) | 1.9 (2.3) | 99% (95) | 4.7% (6.5) | `d508f36`, ~`7503d72` |
+| 1,000,000 | 10% loss | 1.3 (1.6) | 1.4 (1.8) | 99% (98) | 3.9% (4.1) | `d508f36`, ~`7503d72` |
+| 1,000,000 | 20 IOPS | 1.3 (1.4) | 1.7 (1.7) | 98% | 2.3% (2.7) | `d508f36` |
+| 1,000,000 | Cut off from its peers | 2.6; 1.2 | 0.4; 1.1 | 99%; not comparable | 4.3; 4.8% | `414d4ea`; before `1566298` |
+| 40,000 | Two of five voters paused | 2.4 (2.6) | 2.8 (2.8) | 90% (88) | 6.0% (6.6) | ~`7503d72` |
+| 40,000 | None, but three sites 40 to 80 ms apart (11 rounds) | 2.2 (2.45) | 1.4 (1.6) | All | 0 | ~`7503d72` |
+
+With 1,000,000 devices, an empty voter voted again after 34 to 39 s without a further fault. With a quorum that needs a
+20 IOPS disk (40,000 devices, 2-core machines), rounds of 60 s keep 97 to 99% of their updates, and a median check-in takes 6 to 12 s.
+
+`experiments/cluster/moving_partition.py` drops packets between network namespaces: 30 real agents beside 12 contacts/s, 6,000 devices,
+a tenth of the real size, 3 or 4 shared cores, commit `144b88c`. These faults have no current figures at full load.
+
+| Fault; median of 3 runs (worst) | Slowest check-in, s | Slowest verdict, s |
+|---|---|---|
+| etcd's leader sends nothing to its peers | 1.0 (1.8) | 1.0 (1.7) |
+| It receives nothing from them | 1.2 (1.4) | 1.4 (1.6) |
+| A partition that moves every 4 s | 2.2 (6.4) | 7.0 (7.2) |
+
+Every upload got its verdict. The moving partition misses the aim of 3 s, and the one-way cuts waste 8 to 18% of these 10 kB contacts.

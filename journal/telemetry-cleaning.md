@@ -101,3 +101,7 @@ after a lasting division by 1,000. On `wifi` a history in Gbit/s looks idle, so 
 
 A repeat of the spike, the counter and the lasting division with the guard of `guard-prior.md` gave at
 most 1.042 (`wifi`) and 0.974. `abilene` then had 7 flags instead of 12 after the counter.
+
+## The cost of cleaning with 0.3.0
+
+On `wifi`, cleaning changes the error by less than 0.1%, and not the onset recall (`python -m tools.cleaning_cost`).

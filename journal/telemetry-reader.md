@@ -130,6 +130,15 @@ reset gets a value within their range. On the 311 files, as counters with a mean
 instead of 76,981 of 98,220 wraps are recovered, and 303 instead of 341 of 4,502 resets are read as wraps. A second counter, such
 as the uptime, decides, and `check-telemetry` says so.
 
+## The times of 0.3.1
+
+Recorded at `b970beb1`. `python -m experiments.operations.time_telemetry`: medians of 3 on a busy machine. The generated files have two value columns.
+
+| Operation | Result |
+|---|---|
+| Reading 1,000,000 rows with ISO 8601 timestamps | 1.4 CPU seconds |
+| A device's poll of one new row, with 28 days held | 3.4 CPU ms |
+
 ## Rules and constants in 0.4.0
 
 | Part | Accepted |
@@ -181,3 +190,11 @@ and sites are case-sensitive printable text of at most 80 bytes. These are error
 name with several MAC addresses or serial numbers; a later header with another order of columns; a row
 that may be commented out, such as `#ap-5,oslo,256`; and values that a spreadsheet has damaged, such as `1.22334E+11` or
 `#REF!`.
+
+| Limit | Value |
+|---|---|
+| Line length | 65,536 characters |
+| Values in a file, and in its grid | 50,000,000 |
+| Grid rows | 100 for each row of the file, or 100,000 if that is more |
+| Cells that can decide a format | The first 32,768 |
+| Precision | 1 ms, and 32-bit floating point after counters are differenced |

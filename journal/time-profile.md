@@ -114,6 +114,47 @@ The voters were idle for about 60%, and waited 1% for their disks. The six other
 - **Nine nodes do not shorten a request,** although six are idle. Every batch still passes the voters' disks and etcd, and their merge takes 1.33 s instead of 1.05.
 - A shard's 67 s are 21 s of training, 21 s of compression and its log, and 13 s of reports.
 
+## At `883d6341`, beside `e6d7c404` on the same hosts
+
+**271 s, against a limit of 92 s** (54 s of CPU and 38 s of merges), which is 2.9 times. The earlier commit took 357 s, so the run is 1.3 times faster, and the aim of twice the limit is missed.
+Both have three nodes. The order was new, new, old, new, old, old, because my first run of the earlier commit used the later one's tool and failed at its start.
+
+| Three runs each | `e6d7c404` | `883d6341` |
+|---|---|---|
+| Time, s | 357, 398, 346 | **271, 268, 306** |
+| Limit, s | 106, 109, 108 | 92, 87, 94 |
+| From a seal to its publication, s: median | 0.91, 0.82 and 1.36 (two leaders), 0.92 | 0.49, 0.44 and 0.49 (two leaders), 0.55 |
+| Check-in, s: median; slowest 1% | 0.53, 0.49, 0.48; 5.7, 5.2, 2.0 | 0.41, 0.41, 0.66; 1.9, 1.8, 2.1 |
+| Upload, s: median; slowest 1% | 0.23, 0.21, 0.24; 1.8, 1.4, 1.5 | 0.17, 0.17, 0.25; 1.4, 1.3, 1.4 |
+| Share of the worst node's time that its host took, % | 16, 34, 21 | 9, 9, 26 |
+| Times that a node declared itself slow | 1, 9, 2 | 0, 2, 2 |
+
+The hosts took more time during the earlier commit's runs, so part of the difference is theirs. The slowest new run, on a worse host, was still faster than every old one. The first run:
+
+| Phase | Half, s | 90%, s | Last, s | Then, until the next step | Shards' time up to the 90% | Why the last was last |
+|---|---|---|---|---|---|---|
+| Credentials and telemetry | 1 | 2 | 3 | | 25% computing, 75% waiting | A late start |
+| 54 rounds | 119 | 141 | 187 | 50 s, mostly merging | 30% computing, 51% waiting for a gateway, 2% for the clock, 17% for other shards | More work (1.4 times the mean): 55% computing, 43% gateways |
+| 4 rounds with an evaluation | 11 | 13 | 16 | 3 s | 26% computing, 55% gateways, 19% others | 56% computing, 43% gateways |
+| Output | 6 | 10 | 14 | | 64% computing | Computing |
+
+The nodes were idle for 60 to 69%, computed or sent for 24 to 30%, and waited under 1% for their disks. Only the third run was audited: no violation, and a gain of 12.6%.
+
+Three changes came together. Only the first has a figure of its own in these runs:
+
+- **The leader merges before the seal: about 18 s** of the sum of the merges. It had waited for one byte of payload for each parameter of the whole model, although the fast pace trains only
+  the inner shell, which is a tenth of it. The threshold now follows the updates' shells. With more nodes, it also fetches early the shares that were too small for a partial sum in the
+  last version; only a test has exercised that.
+- [A small batch waits for the running ones](check-in-burst.md).
+- [A shard trains while other check-ins wait, and prefetches its fits](simulator-speed.md).
+
+More threads for the server step gained nothing: 0.51, 0.59 and 0.64 s with 3, 4 and 8 threads (one run each, on a busy machine). Its eigendecompositions take 0.17 s on three threads and on eight, also
+in stacks, so the GIL is not the cause.
+
+**What stands in the way,** of the 179 s above the limit: a shard waits 79 s for gateways, and the median shard 74 s for the last one. Each node sends 7 GB, and two of them never exceeded 90 MB/s,
+so their bytes alone take 80 s, during which most shards have nothing to compute. The limit assumes that they overlap perfectly with the computation, which a round's order
+(download, train, upload) forbids for a shard with under three devices.
+
 ## Ten million devices
 
 The question for separate machines was whether three 4-core nodes serve 3,000 contacts/s over a real network. [A sharded load generator has since answered it](separate-machines.md#the-record-log-on-separate-machines). These attempts did not, because one 8-core

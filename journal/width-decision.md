@@ -54,6 +54,25 @@ That matches an agent's exit with "Invalid argument", and has nothing to do with
 **Cost.** At 300 s rows, an agent took 0.064% of a core without samples, 0.103% with `--interface`, and 0.110% with a hook too (60 s,
 one run). Hooks start with `posix_spawnp`, because importing `subprocess` took 0.2 MB.
 
+**With the lower threshold.** At `c76384b2`, with `--seconds 450`, seeds 11 to 22, and four runs at a time on seven cores:
+
+| Bursts | `forecast`: wide, dropped | `reactive` with holds of 1, 4 and 7 s |
+|---|---|---|
+| Every 12 s | 67%, 0.0% | 39%, 9.0%; 66%, 9.0%; 93%, 8.0% |
+| Every 17.3 s | 46%, 0.0% | 28%, 8.0%; 46%, 8.7%; 63%, 8.7% |
+| | 47%, 0.0% | 27%, 8.4%; 45%, 8.1%; 63%, 8.6% |
+| Every 24 s | 38%, 0.0% | 21%, 6.4%; 33%, 8.9%; 46%, 8.8% |
+| | 39%, 0.0% | 22%, 6.4%; 35%, 6.6%; 48%, 6.4% |
+| Every 37 s | 25%, 0.0% | 13%, 7.4%; 20%, 8.3%; 27%, 8.1% |
+| Random, 12 s | 52%, 5.2% | 40%, 7.7%; 61%, 5.7%; 75%, 2.8% |
+| | 38%, 4.1% | 32%, 6.3%; 47%, 5.1%; 60%, 4.2% |
+| | 62%, 5.4% | 35%, 8.3%; 56%, 6.2%; 70%, 5.3% |
+| Random, 24 s | 19%, 3.5% | 17%, 6.3%; 25%, 6.7%; 34%, 4.8% |
+| | 19%, 4.8% | 17%, 8.0%; 30%, 6.7%; 40%, 3.7% |
+| | 22%, 2.4% | 16%, 8.2%; 25%, 5.5%; 32%, 5.8% |
+
+`forecast` is no worse in any run. Its lead on random bursts has no known cause: they cannot be forecast, and the reactive agents differ by up to 2.5 points from noise alone.
+
 ## Rules and constants in 0.4.0
 
 | The link is | When |
@@ -72,3 +91,10 @@ On idle cores, the station stays associated. With the emulator starved of CPU, i
 `python -m tools.closed_loop` sends the same bursts through `tc` to real agents. With a burst every 17.3, 24 or 37 rows, `forecast` dropped 2.5, 0.0 and
 1.0% of the packets, and `reactive` 10.0, 8.9 and 5.9% at about the same time wide. On random bursts, they differ by less than the runs' noise. An agent that is
 starved of CPU can miss a period. Each figure is one run.
+
+Only one call runs at a time, and forecasts never wait for it. After `--hook-timeout-seconds` (10), its process group is killed. A failed
+call is repeated after 1, 4 and 16 s, and then only when the decision changes. `sparsefed status` shows it as the fault `hook`. After
+SIGKILL or a power loss, the link keeps its width until the agent starts again.
+
+The service runs as the user `sparsefed` in hostapd's group `network`, and limits the agent's private memory (`RLIMIT_DATA`) to 60%
+of the RAM. That user may change the channel width, but may not run `tc`. Backups omit the stored telemetry.

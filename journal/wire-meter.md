@@ -129,3 +129,8 @@ bytes, against 90,845 to 94,008. Those runs did not reproduce the low count, so 
 
 The meter holds back 1/32 of the budget for retransmissions (up to a tenth of a small one, and at most
 131,072 bytes), and up to 1% for the loss of the meter.
+
+After the end of its day, a repeated transfer gets only the action `check_in`.
+
+So does a check-in whose
+`segment_bytes` is too small for its budget, and one with `is_day_end_unknown` whose download fits only into a later day than its own. With `is_day_running`, a check-in's `spent_bytes` also hold if the coordinator's day is later.

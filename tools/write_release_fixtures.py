@@ -2,21 +2,24 @@
 
 Run it from the repository's root with the Python of an installation of that release:
 
-    RELEASE/.venv/bin/python tools/write_release_fixtures.py tests/compatibility/fixtures/0.2.0
+    RELEASE/.venv/bin/python tools/write_release_fixtures.py tests/compatibility/fixtures/0.4.0
 
-It needs 0.2.0 or later. The archives hold the throwaway credentials of their loopback clusters.
+It needs 0.4.0 or later. The archives hold the throwaway credentials of their loopback clusters.
 """
 
 import argparse
+import dataclasses
 import hashlib
+import importlib
 import json
+import pkgutil
 import shutil
 import subprocess
 import sys
 import tarfile
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from functools import partial
@@ -27,6 +30,9 @@ import msgspec
 import safetensors.numpy
 
 import sparsefed
+import sparsefed.coordinator
+import sparsefed.protocol
+import sparsefed.storage
 from sparsefed.cluster.config.cluster_config import create_operator_client, load_config
 
 # The end of the example telemetry. Every run of the tests thus opens state that is long past.
@@ -60,6 +66,20 @@ SCENARIO = {
     "model": {"parameter_count": 65_000},
     "telemetry": {"history_days": 3.9},
     "evaluation": {"row_count": 16},
+}
+
+CLUSTER_OPTIONS = [
+    *("--gateway-count=1", "--parameter-count=15000"),
+    *("--round-seconds=1", "--daily-bytes=1000000000"),
+]
+MESSAGE_MODULES = tuple(
+    f"sparsefed.protocol.{name}" for name in ("impact", "messages", "models", "serving", "surges")
+)
+REPLY_NAMES = "rollouts", "versions/0", "staged-updates", "status"
+# These change without a command: by the leader, or with the offset of the cluster's clock.
+VOLATILE_KEYS = {
+    *("time", "due_time", "start_time", "end_time", "look_time"),
+    *("look_count", "elapsed_seconds", "evidence"),
 }
 
 _CLOCK_OFFSET_SECONDS = START_TIME - time.time()
@@ -110,25 +130,25 @@ def run_nodes(config: Path) -> Iterator[None]:
         yield
 
 
+def enroll_device(directory: Path, name: str, site: str, *options: str) -> None:
+    paths = ["--config", directory / "cluster", "--output-directory", directory / name]
+    run_command("enroll", *paths, "--device", name, "--site", site, *options)
+
+
 def write_cluster(
-    first_ports: list[int], prepare: Callable[[Path], None] | None, directory: Path
+    first_ports: list[int], prepare: Callable[[Path], None], directory: Path
 ) -> dict[str, Any]:
     """Train a small fleet, and stop with a backup, one staged update and two pending ones."""
     config = directory / "cluster"
-    options = ["--parameter-count=15000", "--round-seconds=1", "--daily-bytes=1000000000"]
     nodes = [f"--node=node{index}=127.0.0.1:{port}" for index, port in enumerate(first_ports)]
-    run_command("init", config, "--gateway-count=1", *options, *nodes)
+    run_command("init", config, *CLUSTER_OPTIONS, *nodes)
     with run_nodes(config):
         for name, tier in TIERS.items():
-            options = ["--device", name, "--site", "Zürich", f"--tier={tier}"]
-            run_command(
-                "enroll", "--config", config, *options, "--output-directory", directory / name
-            )
+            enroll_device(directory, name, "Zürich", f"--tier={tier}")
         run_command("revoke", "--config", config, "--device=revoked")
         options = ["--site=Lima", "--daily-bytes=500000000", "--training-hours=22:00-06:00"]
         run_command("configure", "--config", config, *options, "--time-zone=America/Lima")
-    if prepare:
-        prepare(config)
+    prepare(config)
     with run_nodes(config), create_operator_client(load_config(config)) as client:
         token = run_command("token", "create", "--config", config, "--name=vera", "--role=viewer")
         client.update_settings(cohort_size=3, quorum=1)
@@ -211,6 +231,102 @@ def describe_device(directory: Path) -> dict[str, Any]:
         }
 
 
+def write_rollouts_and_models(first_port: int, directory: Path) -> dict[str, Any]:
+    """Stop two paused models with tags, a pin, past rollouts, a running one and an erased unit."""
+    config, sites = directory / "cluster", {"pinned": "Lima", "free": "Oslo", "unshared": "Oslo"}
+    run_command("init", config, *CLUSTER_OPTIONS, "--quorum=1", f"--node=127.0.0.1:{first_port}")
+
+    def run_commands(*lines: str) -> None:
+        for line in lines:
+            run_command(*line.split(), "--config", config)
+
+    with run_nodes(config), create_operator_client(load_config(config)) as client:
+        for name, site in (sites | {"erased": "Oslo"}).items():
+            sharing = "none" if name == "unshared" else "updates"
+            enroll_device(directory, name, site, "--tier=256", f"--sharing={sharing}")
+        shutil.rmtree(directory / "erased")
+        run_commands(
+            "revoke --device=erased --erase",
+            "add-model clients --target-column=client_count --budget-share=0.25",
+            "configure --control-share=0 --cohort-size=3",
+            "configure --site=Lima --widening=reactive",
+            "configure --site=Pune --sharing=none",
+        )
+        with ExitStack() as stack:
+            for name in sites:
+                options = ["--telemetry", TELEMETRY_PATH, "--capacity=10"]
+                stack.enter_context(start_command("device", directory / name, *options))
+            wait_until(lambda: min(model.version for model in client.list_models()) >= 8)
+            run_commands(
+                "tag 2 --name=stable",
+                "tag 3 --name=first --model=clients",
+                "configure --site=Lima --pin-version=stable",
+                *("rollout start 4 --steps=1", "rollout promote"),
+                *("rollout start 5 --steps=1", "rollout abort"),
+                "rollout start 6 --shadow",
+            )
+            wait_until(lambda: list_serving_versions(client, sites)[:2] == [2, 4])
+            run_commands("pause")
+        run_commands("configure --minimum-update-count=2 --quorum=2")
+        run_command("backup", "--config", config, "--output", directory / "backup")
+        expected = describe_replies(client, "", "?model=clients")
+    return expected | {"forecasts": {name: list_forecasts(directory / name) for name in sites}}
+
+
+def list_serving_versions(client: Any, device_ids: Iterable[str]) -> list[int | None]:
+    return [device.serving_version for device in client.get_devices(list(device_ids))]
+
+
+def list_forecasts(directory: Path) -> dict[str, dict[str, Any]]:
+    """Return the versions with which the agent of two models forecasts, without a cluster."""
+    command = create_command("device", directory, "--telemetry", TELEMETRY_PATH, "--all-models")
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        assert process.stdout is not None
+        forecasts: dict[str, dict[str, Any]] = {}
+        while len(forecasts) < 2:
+            line = json.loads(process.stdout.readline())
+            names = line.keys() & {"model_version", "weights_version", "shell_count"}
+            forecasts[line["model"]] = {name: line[name] for name in sorted(names)}
+        process.terminate()
+    return forecasts
+
+
+def write_local_privacy(first_port: int, directory: Path) -> dict[str, Any]:
+    """Stop a paused cluster after one of its two devices has spent its allowance."""
+    config = directory / "cluster"
+    options = ["--privacy-epsilon=8", "--privacy-yearly", "--quorum=1", "--cohort-size=2"]
+    run_command("init", config, *CLUSTER_OPTIONS, *options, f"--node=127.0.0.1:{first_port}")
+    with run_nodes(config), create_operator_client(load_config(config)) as client:
+        for name, activity in (("spent", "allowance_spent"), ("unspent", "paused")):
+            enroll_device(directory, name, "Oslo", "--tier=128")
+            with start_command("device", directory / name, "--telemetry", TELEMETRY_PATH):
+                wait_until(lambda: client.get_status().version == 1)
+                wait_until(lambda a=activity, n=name: client.get_device(n).activity == a)
+            run_command("pause", "--config", config)
+        run_command("backup", "--config", config, "--output", directory / "backup")
+        return describe_replies(client, "")
+
+
+def describe_replies(client: Any, *queries: str) -> dict[str, Any]:
+    """Return what the API must say again, for the models that `queries` select."""
+    replies = {"/v1/models": client.request("GET", "/v1/models", None, object)}
+    for query in queries:
+        for path in (f"/v1/{name}{query}" for name in REPLY_NAMES):
+            replies[path] = remove_volatile_keys(client.request("GET", path, None, object))
+        replies[path] = {key: replies[path][key] for key in ("version", "settings", "sites")}
+    records = client.get_device_records(range(client.get_status().device_count))
+    return {
+        "replies": replies,
+        "records": [(x.device_id, x.site, x.tier, x.revoked, x.receipt.sequence) for x in records],
+    }
+
+
+def remove_volatile_keys(value: Any) -> Any:
+    if isinstance(value, dict):
+        return {key: remove_volatile_keys(value[key]) for key in value if key not in VOLATILE_KEYS}
+    return list(map(remove_volatile_keys, value)) if isinstance(value, list) else value
+
+
 def write_simulation(directory: Path) -> dict[str, Any]:
     scenario_path, output_directory = directory / "scenario.toml", directory / "output"
     scenario_path.write_bytes(msgspec.toml.encode(SCENARIO))
@@ -219,6 +335,27 @@ def write_simulation(directory: Path) -> dict[str, Any]:
     shutil.rmtree(output_directory / "logs")
     (output_directory / "report.html").unlink()
     return {"audit": json.loads(run_command("audit", output_directory, "--json"))}
+
+
+def write_fields(path: Path) -> None:
+    """Write the field names of the messages and stored records, which are encoded by position."""
+    names = {}
+    for package in (sparsefed.protocol, sparsefed.coordinator, sparsefed.storage):
+        for item in pkgutil.walk_packages(package.__path__, f"{package.__name__}."):
+            for name, value in vars(importlib.import_module(item.name)).items():
+                is_defined_here = isinstance(value, type) and value.__module__ == item.name
+                if is_defined_here and (fields := list_positional_fields(value)):
+                    names[f"{item.name.removeprefix('sparsefed.')}.{name}"] = " ".join(fields)
+    path.write_text(json.dumps({"positional": names}, indent=2, sort_keys=True) + "\n")
+
+
+def list_positional_fields(value: Any) -> Sequence[str]:
+    if value.__name__.startswith(("_", "Earlier")):  # Not stored, or only by an earlier release.
+        return ()
+    if dataclasses.is_dataclass(value) and value.__module__.startswith(MESSAGE_MODULES):
+        return [field.name for field in dataclasses.fields(value)]
+    is_array = issubclass(value, msgspec.Struct) and value.__struct_config__.array_like
+    return value.__struct_fields__ if is_array else ()
 
 
 def write_archive(path: Path, write_content: Callable[[Path], dict[str, Any]]) -> None:
@@ -240,9 +377,11 @@ def main() -> None:
     parser.add_argument("output_directory", type=Path)
     output_directory = parser.parse_args().output_directory
     output_directory.mkdir(parents=True, exist_ok=True)
+    write_fields(output_directory / "fields.json")
     writers: dict[str, Callable[[Path], dict[str, Any]]] = {
         "one_node": partial(write_cluster, [32_100], archive_versions),
-        "three_nodes": partial(write_cluster, [32_110, 32_120, 32_130], None),
+        "rollouts_and_models": partial(write_rollouts_and_models, 32_110),
+        "local_privacy": partial(write_local_privacy, 32_120),
         "three_changed_nodes": partial(
             write_cluster, [32_140, 32_150, 32_160], restore_rotate_and_replace_model
         ),

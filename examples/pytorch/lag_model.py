@@ -72,6 +72,8 @@ class LagTrainer:
         self._series = series
         samples = series.unfold(0, LAG_COUNT + HORIZON_STEPS, 1)
         self._windows, self._targets = samples[:, :LAG_COUNT], samples[:, -1]
+        # The imports of the first optimizer take seconds, and would leave a short round no step.
+        torch.optim.SGD([torch.zeros(1)])
 
     def train(
         self,

@@ -8,7 +8,7 @@ quarantined in 3 of 3 runs.
 **Cause.** The screen took its medians over updates, and those devices sent 61% of them. Agents of 0.3.0 were still found as
 `repeated`. Why current agents are not is unknown; the rounding of the residual from 180,000 parameters is suspected.
 
-**Fix.** The medians weight each update by its tier's period. With equal periods they are unchanged. In one run of the tester's script,
+**Fix.** The medians weight each update by its tier's period. With equal periods they are unchanged. In one run of the reproduction script,
 the faulty devices were quarantined, and no healthy one. One entry for each device was rejected: in a large fleet, the last 64
 updates come from 64 devices anyway.
 

@@ -15,4 +15,4 @@ voters unready: an idle one checks every 3 s, and a check can take 4 s.
 
 **Test.** `test_voter_is_not_ready_without_a_recent_check_of_its_member`.
 
-A second tester's pauses of over 10 s passed in 3 of 3 runs. The original script, which pauses for about 7 s, still failed in 2 of 3.
+A second script's pauses of over 10 s passed in 3 of 3 runs. The original script, which pauses for about 7 s, still failed in 2 of 3.

@@ -10,5 +10,5 @@ them silently would let a removed node's secret open devices.
 
 **Cost.** A manual step in each configuration directory, and closing the overlap afterwards.
 
-**Test.** One run of the tester's script with that step: 0.3.0 restored its backup with the same export, and the renewed agent
+**Test.** One run of the reproduction script with that step: 0.3.0 restored its backup with the same export, and the renewed agent
 trained. The keyless agent of 0.3.0 stayed locked out, as `remove-node` had said.

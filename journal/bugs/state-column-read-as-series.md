@@ -3,7 +3,7 @@
 **Found by** a model that tested devices, with a real agent.
 
 **Symptom.** After two quick reboots that changed `channel`, or one with a late clock, the agent printed no more forecasts, and
-a restart exited with 1. The first case came from [an earlier fix](undetected-series.md). 0.3.0 refused 23 of the tester's 42
+a restart exited with 1. The first case came from [an earlier fix](undetected-series.md). 0.3.0 refused 23 of the 42 test
 files of the second kind, and that fix made it 42.
 
 **Cause.** The detection accepted two short gaps anywhere, or a few overlapping rows, as the same period.

@@ -2,11 +2,15 @@ import errno
 import io
 import json
 import os
+import time
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from sparsefed.access_point.forecast_host import ForecastHost
+from sparsefed.access_point.width.control import WidthControl
+from sparsefed.access_point.width.decision import Width, WidthPolicy
 from sparsefed.device.agent import Agent
 from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
@@ -14,6 +18,7 @@ from sparsefed.model.weights import compute_shell_checksum
 from sparsefed.protocol.credentials import Credential
 from sparsefed.protocol.faults import DeviceFault
 from sparsefed.protocol.messages import Part
+from sparsefed.samples.json_lines import SampleFile
 from sparsefed.telemetry.measurements import format_timestamp
 from sparsefed.telemetry.read_options import ReadOptions
 from sparsefed.units import SECONDS_PER_DAY
@@ -277,3 +282,56 @@ def test_interrupted_calibration_stays_due(large_slice_firmware):
     while stream.update_calibration(is_busy=True):
         pass
     assert stream.update_calibration()
+
+
+@pytest.mark.parametrize(
+    ("line", "cause"),
+    [
+        ("{time},3", "line 1: '1800000000,3' is not JSON"),
+        (
+            '{{"boot_id": "a", "uptime_seconds": {time}, "timestamp": {time}, "values":{{"x":3}}}}',
+            "no sample has the target 'load_mbps', only x",
+        ),
+    ],
+    ids=["csv", "other_column"],
+)
+def test_fault_in_the_samples_from_before_the_start_is_logged(tmp_path, caplog, line, cause):
+    times = range(1_800_000_000, 1_800_000_900, INTERVAL_SECONDS)
+    (path := tmp_path / "samples").write_text("".join(line.format(time=x) + "\n" for x in times))
+    agent = Agent(CREDENTIAL, MANIFEST, MemoryStorage())
+    host = ForecastHost(agent, SampleFile(path), ReadOptions(), io.StringIO())
+    host.poll()
+    assert cause in caplog.text
+    assert host.get_faults() & DeviceFault.INVALID_FILE
+
+
+def create_host_with_old_samples(directory, width_control=None):
+    """The file has 400 rows above a capacity of 100, which end long before any wall clock."""
+    samples = (
+        {"boot_id": "a", "uptime_seconds": x, "timestamp": 10**9 + x, "values": {"load_mbps": 200}}
+        for x in range(0, 400 * INTERVAL_SECONDS, INTERVAL_SECONDS)
+    )
+    (path := directory / "samples").write_text("".join(f"{json.dumps(x)}\n" for x in samples))
+    agent, source = Agent(CREDENTIAL, MANIFEST, MemoryStorage()), SampleFile(path)
+    return ForecastHost(agent, source, ReadOptions(), io.StringIO(), width_control=width_control)
+
+
+def test_long_backlog_of_old_rows_keeps_the_link_at_its_default_width(tmp_path):
+    widths, clock = [], SimpleNamespace(uptime=0)
+    hook = SimpleNamespace(poll=widths.append, error=None)
+    control = WidthControl(WidthPolicy(100, None, Width.NARROW), hook, lambda: clock.uptime)
+    host = create_host_with_old_samples(tmp_path, control)
+    while host.source.has_backlog:
+        host.write_forecasts()
+        clock.uptime += 10
+    assert len(widths) > 2
+    assert set(widths) == {Width.NARROW}
+
+
+@pytest.mark.parametrize("is_busy", [False, True])
+def test_only_a_busy_device_sleeps_during_a_backlog(tmp_path, monkeypatch, is_busy):
+    host, durations = create_host_with_old_samples(tmp_path), []
+    host.is_busy = lambda: is_busy
+    monkeypatch.setattr(time, "sleep", durations.append)
+    host.sleep(1)
+    assert len(durations) == is_busy

@@ -45,6 +45,20 @@ def test_only_new_rows_count_and_each_once():
     assert in_parts.score_rows(35)[:3] == pytest.approx(sums[:3], rel=0.03)
 
 
+def test_previous_day_covers_all_of_its_hours_and_no_new_row():
+    earlier = Device(2_000 - 288)
+    expected = [earlier.score_rows(96) for _ in range(3)][-1]
+    device = Device()
+    device.score_rows(10)
+    sums = device.scorer.score_previous_day(INITIAL, NOISY, 2)
+    assert 90 <= sums.row_count <= 96
+    for index in 1, 2:
+        assert 3 * sums[index] == pytest.approx(expected[index], rel=0.3)
+    device.score_rows(50)
+    later = device.scorer.score_previous_day(INITIAL, NOISY, 2)
+    assert later[:3] == pytest.approx(sums[:3], rel=0.1)  # The target's scale has changed.
+
+
 def test_equal_weights_have_equal_scores():
     sums = Device().score_rows(90, NOISY, NOISY)
     assert sums.squared_error == sums.candidate_squared_error > 0
@@ -66,3 +80,7 @@ def test_backlog_at_the_start_and_rows_before_a_clock_step_are_not_new(first_cou
     device = Device(first_count)
     assert device.score_rows(step).row_count == 0
     assert 0 < device.score_rows(20).row_count < 20
+
+
+def test_device_without_rows_has_no_previous_day():
+    assert Device(0).scorer.score_previous_day(INITIAL, NOISY, 2).row_count == 0

@@ -78,6 +78,14 @@ def has_ended(process):
         return True
 
 
+@pytest.mark.parametrize("text", ["true\n", "#!/bin/sh\r\ntrue\r\n"])
+def test_error_of_a_script_without_an_interpreter_names_its_first_line(tmp_path, text):
+    hook = Hook(tmp_path, "")
+    hook.path.write_text(text)
+    hook.runner.poll(WIDE)
+    assert "first line such as #!/bin/sh" in hook.runner.error
+
+
 def test_program_that_was_removed_is_an_error(tmp_path):
     hook = Hook(tmp_path, "")
     hook.path.unlink()

@@ -5,7 +5,7 @@ import math
 import pytest
 
 from sparsefed.budget.costs import compute_contact_bytes
-from sparsefed.protocol.messages import Reason, Verdict
+from sparsefed.protocol.messages import Action, Reason, Verdict
 from tests.support.histories import (
     DAILY_BYTES,
     PART_BYTES,
@@ -189,6 +189,17 @@ def test_lost_reply_after_midnight_may_have_a_verdict_and_an_assignment(run, upl
     run.devices[0].charged_bytes = upload_charge + UPLOAD_BYTES
     run.receive_verdict(update, Verdict.REFUSED, day=1, reason=Reason.ROUND_CLOSING)
     assert run.run_audit().violations == []
+
+
+@pytest.mark.parametrize(("charge_count", "violation_count"), [(1, 0), (2, 1)])
+def test_repeat_after_midnight_may_get_only_the_new_day(run, charge_count, violation_count):
+    for _ in range(2):
+        run.send_check_in(0)
+    run.devices[0].charged_bytes = charge_count * 3 * PART_BYTES
+    run.receive_reply(0, day=1, action=Action.CHECK_IN)
+    run.send_check_in(0)
+    run.receive_reply(0, day=1, parts=run.list_parts(0))
+    assert len(run.run_audit().violations) == violation_count
 
 
 def test_check_in_that_timed_out_may_be_charged_after_a_later_reply(run):

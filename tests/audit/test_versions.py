@@ -2,9 +2,15 @@
 
 import pytest
 
+from sparsefed.audit.checker import audit_histories
 from sparsefed.audit.events import VersionDownload
 from sparsefed.protocol.messages import Reason
-from tests.support.histories import assert_only_violation, compute_checksums, create_lattice
+from tests.support.histories import (
+    ScriptedRun,
+    assert_only_violation,
+    compute_checksums,
+    create_lattice,
+)
 
 
 @pytest.fixture
@@ -52,6 +58,15 @@ def test_activated_version_that_was_never_published_is_reported(run):
 def test_version_must_download_unchanged(run, checksums, evidence):
     downloads = (VersionDownload(1, compute_checksums(1)), VersionDownload(2, checksums))
     assert_only_violation(run.run_audit(downloads=downloads), "P4", "version 2", evidence)
+
+
+def test_downloads_of_all_observers_are_checked(tmp_path):
+    runs = [ScriptedRun(tmp_path / str(i), shard_index=i, shard_count=2) for i in range(2)]
+    for run, checksums in zip(runs, [compute_checksums(1), None], strict=True):
+        run.publish_version([], quorum=0)
+        run.finish_history(downloads=(VersionDownload(1, checksums),))
+    result = audit_histories([run.directory for run in runs])
+    assert_only_violation(result, "P4", "version 1 cannot be downloaded")
 
 
 def test_stale_device_needs_a_catch_up_or_a_reason(run):

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import re
 import resource
 import signal
 from unittest.mock import AsyncMock
@@ -122,11 +123,21 @@ async def test_voter_that_a_cold_start_leaves_out_keeps_its_database(cluster, cl
 async def test_full_disks_keep_their_logs_and_are_named(cluster, client, node_count):
     nodes = list(cluster.nodes.values())
     member_ids = [wait_for_result(lambda n=node: list_logged_member_ids(n)) for node in nodes]
-    for node in nodes:
+    minority, majority = nodes[: node_count // 2], nodes[node_count // 2 :]
+    for node in minority:
         node.limit_file_size(0)
         wait_for_reason(cluster, node.name, "An operator must free space")
+    cluster.wait_until_ready(names=[node.name for node in majority])
+    # These disks fill before any of their members stops. The next test has the other order.
+    for node in majority:
+        node.pause()
+    for node in majority:
+        node.limit_file_size(0)
+    for node in majority:
+        node.resume()
 
     for node in nodes:
+        wait_for_reason(cluster, node.name, "An operator must free space")
         wait_for_reason(cluster, node.name, "node0, node1, node2")
     assert [list_logged_member_ids(node) for node in nodes] == member_ids
     nodes[-1].wipe_disk()
@@ -135,6 +146,21 @@ async def test_full_disks_keep_their_logs_and_are_named(cluster, client, node_co
     for node in nodes:
         node.limit_file_size(resource.RLIM_INFINITY)
     await check_recovery(cluster, client)
+
+
+@pytest.mark.xfail(strict=True, reason="a member that waits for a quorum does not check its disk")
+def test_disk_that_fills_while_its_member_waits_is_named(cluster):
+    node = cluster.nodes["node2"]
+    for name in ("node0", "node1"):
+        log_offset = len(node.log_path.read_text())  # Only the last stop counts.
+        cluster.nodes[name].limit_file_size(0)
+        wait_for_reason(cluster, name, "An operator must free space")
+    waiting = re.compile("etcd_stopping.*etcd is starting.*disk of node0, node1", re.DOTALL)
+    wait_until(lambda: waiting.search(node.log_path.read_text(), log_offset))
+
+    node.limit_file_size(0)
+
+    wait_until(lambda: "node0, node1, node2" in cluster.get_unready_reason("node0"), 15)
 
 
 async def test_cold_start_does_not_wait_for_a_full_disk(cluster, client):

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import signal
+from unittest.mock import Mock
 
 import pytest
 from aetcd.rpc import rpc_pb2
@@ -113,6 +114,9 @@ def test_repeat_of_an_interrupted_addition_without_a_name_adds_one_node(
     with monkeypatch.context() as patch:
         patch.setattr(OperatorClient, "request", lose_response)
         assert main(arguments) == 1
+    with monkeypatch.context() as patch:
+        patch.setattr("sparsefed.cli.cluster.shlex.join", Mock(side_effect=KeyboardInterrupt))
+        assert main(arguments) == 128 + signal.SIGINT  # Before the command has printed its result.
 
     assert main(arguments) == 0
     assert [node.name for node in load_config(directory).nodes][3:] == ["node3"]

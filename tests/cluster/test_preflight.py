@@ -175,6 +175,17 @@ def test_single_node_does_not_replace_its_lost_database(cluster, is_drained, con
     assert read_files(directory) == expected_files
 
 
+def test_single_node_starts_after_more_tags_than_versions(cluster):
+    with cluster, cluster.create_operator_client() as client:
+        client.rollback(0, force=True)
+        for version in [1, None] * 3 + [1]:  # Each tag writes a blob with the next serial.
+            client.set_tag("stable", version)
+        cluster.drain()
+        cluster.start()
+        cluster.wait_until_ready()
+        assert client.get_rollouts().tags == {"stable": 1}
+
+
 @pytest.mark.parametrize(
     ("is_checkpointed", "expected"),
     [(False, "is empty"), (True, "ends at version 1, but there is a blob of version 3")],

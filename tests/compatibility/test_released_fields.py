@@ -1,4 +1,4 @@
-"""The names and positions on which the programs of 0.3.1 depend."""
+"""The names and positions on which the programs and the stored state of a release depend."""
 
 import dataclasses
 import importlib
@@ -19,7 +19,12 @@ from tests.support.etcd import create_local_cluster
 from tests.support.release_fixtures import FIXTURE_DIRECTORY
 
 RELEASED = json.loads((FIXTURE_DIRECTORY / "0.3.1" / "fields.json").read_text())
-RENAMED_FIELDS = {"unused_release": "release"}
+POSITIONAL_FIELDS = {
+    f"{path.parent.name}/{record_path}": names.split()
+    for path in sorted(FIXTURE_DIRECTORY.glob("*/fields.json"))
+    for record_path, names in json.loads(path.read_text())["positional"].items()
+}
+RENAMED_FIELDS = {"release": "unused_release"}
 RELEASED_HEALTH_FRAME_TYPE = 7
 
 
@@ -31,13 +36,13 @@ def list_fields(record_type):
     return [(field.name, field.default is not dataclasses.MISSING) for field in fields]
 
 
-@pytest.mark.parametrize("path", RELEASED["positional"])
+@pytest.mark.parametrize("path", POSITIONAL_FIELDS)
 def test_positional_record_only_gains_optional_fields_at_its_end(path):
-    module_name, _, class_name = path.rpartition(".")
+    module_name, _, class_name = path.partition("/")[2].rpartition(".")
     fields = list_fields(getattr(importlib.import_module(f"sparsefed.{module_name}"), class_name))
-    expected = RELEASED["positional"][path].split()
+    expected = [RENAMED_FIELDS.get(name, name) for name in POSITIONAL_FIELDS[path]]
 
-    assert [RENAMED_FIELDS.get(name, name) for name, _ in fields[: len(expected)]] == expected
+    assert [name for name, _ in fields[: len(expected)]] == expected
     assert all(has_default for _, has_default in fields[len(expected) :])
 
 

@@ -33,9 +33,12 @@ from tests.support.row_logs import load_telemetry
 pytestmark = pytest.mark.integration
 
 BACKED_UP_CLUSTERS = [
-    f"{release}/{name}"
-    for release in ("0.2.0", "0.3.0", "0.3.1")
-    for name in ("one_node", "three_nodes", "three_changed_nodes")
+    *(
+        f"{release}/{name}"
+        for release in ("0.2.0", "0.3.0", "0.3.1")
+        for name in ("one_node", "three_nodes", "three_changed_nodes")
+    ),
+    *("0.4.0/one_node", "0.4.0/three_changed_nodes"),
 ]
 
 
@@ -177,9 +180,9 @@ def test_backup_restores_whole_and_training_continues(tmp_path, name):
         check_training(tmp_path, client, expected)
 
 
-@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.3.1"])
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.3.1", "0.4.0"])
 def test_telemetry_history_of_a_device_keeps_its_rows(tmp_path, release):
-    extract_fixture(f"{release}/three_nodes", tmp_path)
+    extract_fixture(f"{release}/{'one_node' if release == '0.4.0' else 'three_nodes'}", tmp_path)
     telemetry = read_telemetry(EXAMPLE_TELEMETRY_PATH, ("downlink_mbps", "client_count"))
 
     with sparsefed.open_agent(tmp_path / "unsent") as agent:
@@ -188,7 +191,7 @@ def test_telemetry_history_of_a_device_keeps_its_rows(tmp_path, release):
     np.testing.assert_array_equal(rows.values, telemetry.values)
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.3.1"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.3.1", "0.4.0"])
 def test_history_and_shard_results_give_the_same_audit_and_report(tmp_path, release):
     expected = extract_fixture(f"{release}/simulation", tmp_path)
     output_directory = tmp_path / "output"

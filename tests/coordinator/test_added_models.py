@@ -11,6 +11,7 @@ from sparsefed.cluster.services.blob_maintenance import list_cluster_blobs
 from sparsefed.coordinator.devices.log_checkpoints import write_checkpoint
 from sparsefed.coordinator.gateway.admission import Admission
 from sparsefed.coordinator.leader.publisher import Publisher
+from sparsefed.coordinator.models.live_blobs import ARCHIVE_KIND
 from sparsefed.coordinator.models.segments import count_updates
 from sparsefed.coordinator.state.control import change_settings
 from sparsefed.coordinator.state.model_contexts import load_context
@@ -80,6 +81,7 @@ async def test_upload_that_was_decided_before_the_removal_is_not_staged(tmp_path
     await second.run_round()
     update = await second.devices[0].train()
     _, pointers = await list_cluster_blobs(first.context.metadata)
+    pointers.append(await second.context.write_blob(ARCHIVE_KIND, 0, b"expired version records"))
     commit_batch = second.admission._commit_writes
 
     async def commit_after_removal(writes):
@@ -95,6 +97,25 @@ async def test_upload_that_was_decided_before_the_removal_is_not_staged(tmp_path
     added_keys = [pointer.key for pointer in pointers if pointer.key.startswith("models_1_")]
     assert added_keys
     assert all(is_garbage(key, watermarks) for key in added_keys)
+
+
+async def test_model_that_is_removed_during_the_listing_needs_no_blob(tmp_path, monkeypatch):
+    """Its version records also name expired blobs, whose absence would stop a single node."""
+    first, second = await create_harnesses(tmp_path)
+    await second.run_round()
+    metadata, read = first.context.metadata, first.context.metadata.read
+
+    async def read_after_removal(keys):
+        if second.context.model.head.key in keys:
+            monkeypatch.undo()
+            await remove_model(first.context, "second")
+        return await read(keys)
+
+    monkeypatch.setattr(metadata, "read", read_after_removal)
+    _, pointers = await list_cluster_blobs(metadata)
+
+    assert await metadata.read_range("models/", "models0") == []
+    assert [pointer.key for pointer in pointers if pointer.key.startswith("models_1_")] == []
 
 
 @pytest.mark.parametrize(

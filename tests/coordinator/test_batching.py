@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from sparsefed.coordinator.gateway import admission, pacing
+from sparsefed.coordinator.gateway import admission, batching, pacing
 from sparsefed.coordinator.gateway.batching import Batcher
 from sparsefed.protocol.messages import Action
 
@@ -150,3 +150,42 @@ def test_lull_after_a_large_batch_does_not_end_the_delays(clock):
     assert all(map(wait_for_batch, (100, 1, 1)))
     clock.now += 60
     assert [wait_for_batch(1) > 0 for _ in range(2)] == [True, False]
+
+
+@pytest.mark.parametrize("blocked_stage", ["read", "commit"])
+async def test_small_batch_waits_for_the_running_one(monkeypatch, blocked_stage):
+    monkeypatch.setattr(batching, "_MAXIMUM_OVERLAP_DELAY_SECONDS", 3600)
+    gate, batches = asyncio.Event(), asyncio.Queue()
+
+    async def record_batch(items):
+        await batches.put(items)
+        await gate.wait()
+
+    commits = Batcher(record_batch, 1000, lambda *_: 0)
+    reads = Batcher(record_batch, 1000, lambda *_: 0, next_stage=commits)
+    {"read": reads, "commit": commits}[blocked_stage].submit("blocked")
+    assert await batches.get() == ["blocked"]
+    for item in range(batching._SMALL_BATCH_SIZE):
+        await asyncio.sleep(0)
+        reads.submit(item, is_urgent=True)
+    assert await batches.get() == list(range(batching._SMALL_BATCH_SIZE))
+
+    for item in range(3):
+        reads.submit(item, is_urgent=True)
+        await asyncio.sleep(0)
+    gate.set()
+    assert await batches.get() == [0, 1, 2]
+
+
+async def test_small_batch_overlaps_a_stalled_one_after_the_maximum_delay():
+    gate, batches = asyncio.Event(), asyncio.Queue()
+
+    async def record_batch(items):
+        await batches.put(items)
+        await gate.wait()
+
+    batcher = Batcher(record_batch, 1000, lambda *_: 0)
+    for item in range(2):
+        batcher.submit(item)
+        assert await batches.get() == [item]
+    gate.set()

@@ -1,6 +1,6 @@
 import asyncio
 import itertools
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from hypothesis import example, given
@@ -448,6 +448,26 @@ def test_window_ends_at_the_deadline_or_the_whole_hour():
     expected = Clock(1, window=Window(5, DAY, DAY + 120))
     assert create_next_clock(Clock(0), window, DAY + 120, (0,)) == expected
     assert create_next_clock(Clock(0), window, 2 * DAY, (0,)).window.end == DAY + HOUR
+
+
+async def test_shards_get_a_window_only_after_the_steps_at_its_start(monkeypatch):
+    monkeypatch.setattr(simulated_clock, "write_clock", write_clock := AsyncMock(return_value=True))
+    driver = simulated_clock.SimulatedClockDriver(Mock())
+    view = Mock(clock=Clock(0, window=Window(0, 0, 10)), head=Head(deadline=20))
+    view.control.plan.round_seconds = view.schedule.count_cohort.return_value = 10
+    view.schedule.get_deadline.return_value = 20
+    driver.get_round_time(view)
+    shard = asyncio.create_task(driver.barrier.finish_window(WindowRequest(0, 1, 0)))
+    await driver.barrier.completed.wait()
+    assert driver.get_round_time(view).now == 10
+    await driver.wait_for_time(view, Mock(), 0)
+
+    view.clock = write_clock.call_args.args[2]
+    assert driver.get_round_time(view) == (10, False)
+    assert (await driver.barrier.finish_window(WindowRequest(0, 1, -1))).index == 0
+    await driver.wait_for_time(view, Mock(), 0)
+    assert (await driver.barrier.finish_window(WindowRequest(0, 1, -1))).index == 1
+    await shard
 
 
 async def test_barrier_waits_for_every_live_shard(monkeypatch):

@@ -109,6 +109,19 @@ async def test_leader_fetches_segments_that_are_smaller_than_a_partial_sum(clust
     assert cluster.response_count == 0
 
 
+async def test_leader_fetches_small_shares_before_the_seal_until_they_grow(cluster):
+    await cluster.check_sum(await cluster.create_segments(0, 2, density=0.01))
+    read_names = cluster.blobs["leader"].read_names
+    read_names.clear()
+    segments = await cluster.create_segments(1, 1, density=0.5)
+    await cluster.merge.add_early(segments)
+    while len(read_names) < len(segments):
+        await asyncio.sleep(0.001)
+    await cluster.check_sum(segments | await cluster.create_segments(1, 2))
+    assert sorted(read_names) == sorted([*WRITER_NAMES, "leader", "leader"])
+    assert cluster.response_count == 2
+
+
 async def test_leader_adds_the_share_of_a_failed_peer_until_a_probe_succeeds(cluster):
     async def fail(body):
         raise BlobUnavailableError("timeout")

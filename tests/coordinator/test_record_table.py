@@ -140,10 +140,14 @@ def test_discarded_table_answers_nothing_and_then_only_from_the_new_load(tmp_pat
     assert other.find_by_ids(["ap1", "ap3"]) == [1]
 
 
-def test_batch_is_atomic_if_its_writer_stops_at_any_write(tmp_path, monkeypatch):
+NEW_RECORDS = [(4, 0, create_value(4, 300, b"key")), (5, 0, create_value(5))]
+
+
+@pytest.mark.parametrize("batch", [BATCH, NEW_RECORDS])
+def test_batch_is_atomic_if_its_writer_stops_at_any_write(tmp_path, monkeypatch, batch):
     reference = load_table(tmp_path / "reference")
     before = read_everything(reference)
-    apply_writes(reference, 2, BATCH)
+    apply_writes(reference, 2, batch)
     after = read_everything(reference)
     apply_writes(reference, 3, [(0, 2, create_value(0))])
     write, results = os.pwrite, []
@@ -164,18 +168,19 @@ def test_batch_is_atomic_if_its_writer_stops_at_any_write(tmp_path, monkeypatch)
         with RecordTable(directory).open_snapshot() as snapshot:
             with monkeypatch.context() as patch, contextlib.suppress(Killed):
                 patch.setattr(os, "pwrite", write_until_killed)
-                apply_writes(table, 2, BATCH)
+                apply_writes(table, 2, batch)
             assert read_snapshot(snapshot) == before[1]
         del table, snapshot
         results.append(read_everything(table := RecordTable(directory)))
         if results[-1] != after:
             assert results[-1] == before
-            apply_writes(table, 2, BATCH)
+            apply_writes(table, 2, batch)
         apply_writes(table, 3, [(0, 2, create_value(0))])
         assert read_everything(table) == read_everything(reference)
         if next(write_counter) <= write_count:
             break
-    assert results.count(before) > 3 < results.count(after)
+    assert results.count(before) > 3
+    assert results.count(after) > (3 if batch is BATCH else 0)
 
 
 def test_snapshot_survives_a_writer_that_is_killed_while_it_saves_records(tmp_path):

@@ -99,17 +99,31 @@ def test_idle_devices_neither_hide_a_harm_nor_cause_an_abort():
     assert (describe_harm(evidence), evidence.is_quiet) == (None, True)
 
 
-@pytest.mark.parametrize(
-    "liar_count",
-    [
-        12,
-        18,
-        42,
-        pytest.param(54, marks=pytest.mark.xfail(strict=True, reason="they shift the mean")),
-    ],
-)
-def test_few_devices_that_lie_cannot_hide_a_harm(liar_count):
-    pairs = create_pairs(0, 300, lambda site, tier: 8)
-    report = ServingReport(1, 1, 2**62, error_percent=0, error_level=13)
-    pairs[:liar_count] = [pair._replace(report=report) for pair in pairs[:liar_count]]
-    assert describe_harm(evaluate(pairs))
+def add_liars(pairs, liar_count, percent):
+    """They report the largest weight, and counts that agree with `percent`."""
+    counts = [(percent - 100) * 2**50] * 2
+    report = ServingReport(1, 1, 2**56, percent, *counts, 13, percent, 13)
+    return [pair._replace(report=report) for pair in pairs[:liar_count]] + pairs[liar_count:]
+
+
+@pytest.mark.parametrize(("liar_count", "harm"), [(12, 3), (18, 3), (42, 8), (54, 8)])
+def test_few_devices_that_lie_cannot_hide_a_harm(liar_count, harm):
+    for seed in range(5):
+        pairs = create_pairs(seed, 300, lambda site, tier: harm)
+        assert describe_harm(evaluate(add_liars(pairs, liar_count, 0)))
+
+
+@pytest.mark.parametrize("site_count", [24, 300])
+def test_few_devices_that_lie_can_neither_abort_nor_delay_a_better_candidate(site_count):
+    for seed in range(5):
+        pairs = create_pairs(seed, site_count, lambda site, tier: -2)
+        pairs.sort(key=lambda pair: pair.tier)
+        evidence = evaluate(add_liars(pairs, 12, 200))
+        assert describe_harm(evidence) is None
+        assert all(estimate.is_acceptable for estimate in evidence.estimates)
+
+
+@pytest.mark.xfail(strict=True, reason="they are indistinguishable from a group of harmed sites")
+def test_a_twentieth_of_the_devices_cannot_abort_a_better_candidate():
+    pairs = create_pairs(0, 300, lambda site, tier: -2)
+    assert describe_harm(evaluate(add_liars(pairs, 30, 200))) is None

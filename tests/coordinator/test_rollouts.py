@@ -18,6 +18,7 @@ from sparsefed.protocol.serving import ServingAssignment
 from sparsefed.storage.blob_directory import BlobDirectory
 from sparsefed.storage.metadata import MetadataUnavailableError
 from sparsefed.storage.store_wrapper import StoreWrapper
+from sparsefed.units import SECONDS_PER_DAY
 from tests.coordinator.test_rounds import run_rollback
 from tests.support.coordinator_harness import ROUND_SECONDS, CoordinatorHarness
 from tests.support.serving_devices import replace_devices, run_leader
@@ -78,7 +79,6 @@ async def test_gate_withholds_a_version_that_harms_one_tier_and_promotes_a_later
     for device in harness.devices:
         device.error_percent = 97
     record = await run_until(harness, lambda record: record.promoted_count)
-    assert record.history[-1].rollout.elapsed_seconds >= 16 * 3_600
     # The routes have led through the candidate, so its promotion needs no backward part.
     reply = await (device := harness.devices[3]).check_in()
     assert all(part.to_version > part.from_version for part in reply.parts)
@@ -123,20 +123,94 @@ async def test_quiet_rows_promote_only_at_the_timeout_and_never_a_suspect_candid
     assert record.serving_version == record.history[0].rollout.candidate_version
 
 
+@pytest.mark.parametrize(
+    ("percent", "day_percent", "cause"),
+    [(97, 105, "4.9% more error over a day"), (105, 97, "4.9% more error")],
+)
+async def test_gate_aborts_a_harm_in_either_the_new_rows_or_the_day(
+    harness, percent, day_percent, cause
+):
+    await changes.set_gate(harness.context, "on")
+    for device in harness.devices:
+        device.error_percent, device.day_error_percent = percent, day_percent
+    record = await run_until(harness, lambda record: record.history)
+    assert (record.history[-1].outcome, record.history[-1].cause) == (Outcome.ABORTED, cause)
+
+
+async def test_previous_day_promotes_a_candidate_at_night(harness):
+    await changes.set_gate(harness.context, "on")
+    for device in harness.devices:
+        device.error_level, device.day_error_percent = 2, 99
+    record = await run_until(harness, lambda record: record.history)
+    assert record.history[-1].cause == "it is not worse"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a promotion ends the comparison")
+async def test_version_that_is_worse_only_on_a_later_day_stops_serving(harness):
+    await changes.set_gate(harness.context, "on")
+    record = await run_until(harness, lambda record: record.promoted_count)
+    harmful_version = record.serving_version
+    for _ in range(48):
+        for device in harness.devices:
+            versions = device.assignment.version, device.assignment.candidate_version or 0
+            baseline, candidate = (1 + 0.2 * (each >= harmful_version) for each in versions)
+            device.error_percent = round(100 * candidate / baseline)
+        record = await run_rounds(harness, 1, seconds=1_800)
+    assert record.serving_version < harmful_version
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a decision takes 2 hours or more")
+async def test_gate_delays_a_better_version_by_at_most_one_contact(harness):
+    await changes.set_gate(harness.context, "on")
+    for device in harness.devices:
+        device.error_percent = 97
+    await run_until(harness, lambda record: record.promoted_count)
+    await run_rounds(harness, 1, seconds=1_800)
+    held_version = (device := harness.devices[2]).progress[0].version
+    await run_rounds(harness, 1, seconds=1_800)
+    assert device.serving_version >= held_version
+
+
+async def test_first_reports_of_a_few_devices_abort_nothing(tmp_path):
+    harness = await CoordinatorHarness.create(tmp_path, tiers := (128,) * 24)
+    replace_devices(harness, tiers)
+    await run_rounds(harness, 4)
+    await start_rollout(harness, 2, (0,))
+    for device in harness.devices:
+        device.error_percent = 200 if device.number < 5 else None
+    assert (await run_rounds(harness, 3)).running.evidence.report_count == 5
+    harness.devices[5].error_percent = 200
+    assert (await run_rounds(harness, 1)).aborted_count == 1
+    await harness.context.metadata.close()
+
+
 async def test_outage_of_the_cluster_is_no_timeout(harness):
     await changes.set_gate(harness.context, "on")
     await run_until(harness, lambda record: record.running)
     assert (await run_leader(harness, seconds=30 * 86_400)).running
 
 
-async def test_time_in_which_no_device_reaches_the_cluster_is_no_timeout(harness):
+@pytest.mark.parametrize("online_count", [0, 4])
+async def test_time_in_which_few_devices_reach_the_cluster_is_no_timeout(harness, online_count):
     await changes.set_gate(harness.context, "on")
     started = await run_until(harness, lambda record: record.running)
     for _ in range(30):
+        for device in harness.devices[:online_count]:
+            await device.check_in(can_train=False)
         record = await run_leader(harness, seconds=1_800)
     assert (record.history, record.serving_version) == ((), started.serving_version)
     record = await run_until(harness, lambda record: record.history)
     assert record.history[-1].cause == "it is not worse"
+
+
+async def test_gate_opens_after_a_week_in_which_only_a_few_devices_remain(harness):
+    await changes.set_gate(harness.context, "on")
+    await run_until(harness, lambda record: record.running)
+    await run_leader(harness, seconds=7 * 86_400)
+    for _ in range(26):
+        await harness.devices[0].check_in(can_train=False)
+        record = await run_leader(harness, seconds=1_800)
+    assert record.serving_version is None
 
 
 async def test_outage_after_an_abort_does_not_serve_the_aborted_head(harness):
@@ -187,6 +261,14 @@ async def test_decision_of_a_paused_leader_cannot_undo_an_abort(harness):
     assert (record.running, record.serving_version, record.promoted_count) == (None, 4, 0)
     with pytest.raises(InputError, match="was aborted: an operator"):
         await changes.finish_rollout(harness.context, 1, Outcome.PROMOTED)
+
+
+async def test_abort_returns_to_the_promoted_version_for_the_rest_of_its_day(harness):
+    await start_rollout(harness, 2, (100,))
+    await start_rollout(harness, 3, (50, 100))
+    await changes.finish_rollout(harness.context, 2, Outcome.ABORTED)
+    assert (await run_rounds(harness, 2)).serving_version == 2
+    assert (await run_leader(harness, None, SECONDS_PER_DAY)).serving_version is None
 
 
 async def test_repeated_start_does_not_restart_a_rollout_that_has_ended(harness):

@@ -54,3 +54,10 @@ def test_configuration_gives_a_valid_command_without_root(changes, capacity):
 
 def test_service_is_disabled_until_it_is_configured():
     assert read_instance("") == {}
+
+
+@pytest.mark.parametrize("value", ["60%", "auto", "060", "0"])
+def test_invalid_memory_limit_is_named(value, capfd):
+    with pytest.raises(subprocess.CalledProcessError):
+        read_instance(f"option enabled 1; option memory_percent {value}")
+    assert f"from 1 to 100, not '{value}'" in capfd.readouterr().err

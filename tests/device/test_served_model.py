@@ -12,6 +12,7 @@ from sparsefed.device.agent import Agent
 from sparsefed.device.host import Host
 from sparsefed.device.observer import Observer
 from sparsefed.device.reporter import Reporter
+from sparsefed.device.serving.comparison import CandidateComparison, PairedSums
 from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.model.weights import compute_shell_checksum, compute_weights
 from sparsefed.protocol.messages import Identity, Part, PartialDownload
@@ -261,6 +262,8 @@ def create_reporter(measure_squared_errors):
 )
 def test_own_trainer_scores_both_versions(errors, candidate_errors, expected):
     def measure_squared_errors(weights, shell_count, start_time):
+        if start_time == 1234.0 - 86_400:
+            return []
         assert (shell_count, start_time) == (1, 1234.0)
         is_candidate = np.array_equal(weights, compute_weights(MANIFEST, LATTICES[4, : BOUNDS[1]]))
         return candidate_errors if is_candidate else errors
@@ -268,6 +271,15 @@ def test_own_trainer_scores_both_versions(errors, candidate_errors, expected):
     check_in = create_reporter(measure_squared_errors)()
     assert check_in.comparison == (expected and Comparison(2, 4, *expected))
     assert (check_in.serving_version, check_in.cannot_compare) == (2, False)
+
+
+def test_own_trainer_scores_the_previous_day_once():
+    measure_squared_errors = Mock(
+        side_effect=[[4.0] * 8, [1.0] * 8, [4.0] * 50, [9.0] * 50, [1.0] * 9, [1.0] * 9]
+    )
+    create_check_in = create_reporter(measure_squared_errors)
+    assert create_check_in().comparison == Comparison(2, 4, 58, 50, day_error_percent=150)
+    assert create_check_in().comparison == Comparison(2, 4, 59, 100, day_error_percent=150)
 
 
 def test_trainer_without_the_method_reports_that():
@@ -281,3 +293,18 @@ def test_failing_scorer_does_not_prevent_every_check_in():
         with contextlib.suppress(ValueError):
             check_ins.append(create_check_in())
     assert len(check_ins) == 2
+
+
+def test_new_rows_start_at_the_reply_before_the_candidate():
+    agent, scorers = boot_agent(tier=128), []
+
+    def create_scorer():
+        scorers.append(Mock(**{"score_pair.return_value": PairedSums()}))
+        return scorers[-1]
+
+    comparison = CandidateComparison(agent.head, create_scorer)
+    for assignment in [ServingAssignment(2)] * 2 + [ServingAssignment(2, 4, False, True)] * 2:
+        run_contact(agent, assignment.candidate_version or 2, assignment)
+        comparison.receive_assignment(assignment)
+        comparison.compare_versions()
+    assert [scorer.score_pair.call_count for scorer in scorers] == [0, 2, 0, 0]

@@ -11,6 +11,7 @@ from sparsefed.forecasting.blocks import Block
 from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.forecasting.quantiles import correction as correction_module
 from sparsefed.forecasting.quantiles.branch import BranchInputs
+from sparsefed.forecasting.quantiles.burst_outcomes import BurstOutcomes
 from sparsefed.forecasting.quantiles.correction import Samples, compute_level_logits
 from sparsefed.forecasting.quantiles.outputs import LEVELS, PINBALL_WEIGHTS, compute_labels
 from sparsefed.forecasting.quantiles.statistics import TargetScales, compute_statistics
@@ -229,30 +230,57 @@ def test_probability_follows_a_period_that_only_the_regression_knows(period):
     assert probabilities[is_congested].mean() > 2.5 * probabilities[~is_congested].mean()
 
 
-@pytest.mark.parametrize(
-    "later_burst_rows",
-    [
-        8,
-        pytest.param(
-            1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="shorter bursts")
-        ),
-    ],
-)
-def test_high_probabilities_are_calibrated_after_the_history(later_burst_rows):
-    """Bursts last 8 rows in the history, and start equally often afterwards."""
+def predict_changed_bursts(earlier_burst_rows, later_burst_rows):
+    """Return the loads, probabilities and errors after the length of the bursts has changed."""
     telemetry, row_count = generate_log_normal(6_000), 2_016
     starts = np.random.default_rng(1).random(6_000) < 0.03
-    earlier, later = (np.convolve(starts, np.ones(n))[:6_000] > 0 for n in (8, later_burst_rows))
+    earlier, later = (
+        np.convolve(starts, np.ones(n))[:6_000] > 0 for n in (earlier_burst_rows, later_burst_rows)
+    )
     loads = 0.5 * telemetry.values[:, 0] + 4 * np.where(
         np.arange(6_000) < row_count, earlier, later
     )
     values = np.column_stack([loads, np.ones(6_000)]).astype(np.float32)
     telemetry = Telemetry(0.0, 300.0, CONFIG.columns, values)
-    probabilities = predict_outputs(telemetry, create_version_0(), row_count)[
-        1
-    ].compute_exceedances(3)
-    errors = (probabilities - (loads[row_count + 3 :] > 3))[probabilities > 0.3]
-    assert abs(errors.mean()) < 0.1
+    _, distribution = predict_outputs(telemetry, create_version_0(), row_count)
+    probabilities = distribution.compute_exceedances(3)
+    return loads[row_count:-3], probabilities, probabilities - (loads[row_count + 3 :] > 3)
+
+
+@pytest.mark.parametrize(
+    "later_burst_rows",
+    [
+        8,
+        pytest.param(
+            1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="first 5 bursts")
+        ),
+    ],
+)
+def test_high_probabilities_are_calibrated_after_the_history(later_burst_rows):
+    """Bursts last 8 rows in the history, and start equally often afterwards."""
+    _, probabilities, errors = predict_changed_bursts(8, later_burst_rows)
+    assert abs(errors[probabilities > 0.3].mean()) < 0.1
+
+
+@pytest.mark.parametrize("burst_rows", [(8, 1), (1, 8)])
+def test_probability_follows_a_new_burst_length_within_eight_bursts(burst_rows):
+    loads, _, errors = predict_changed_bursts(*burst_rows)
+    onsets = 1 + np.flatnonzero(np.diff(loads) > 3)
+    assert abs(errors[onsets[8:30]].mean()) < 0.1
+
+
+def test_burst_correction_uses_no_later_row_and_no_missing_outcome():
+    target = np.tile(np.float32([5, 0, 0, 0, 0]), 60)
+    target[103::5], rows = np.nan, np.arange(0, 300, 5)
+
+    def correct_probabilities(target, rows):
+        probabilities = np.full(len(rows), 0.9, np.float32)
+        BurstOutcomes(target, rows, 3).correct_exceedances(probabilities, 3)
+        return probabilities.tolist()
+
+    probabilities = correct_probabilities(target, rows)
+    assert probabilities == [correct_probabilities(target[: row + 1], row[None])[0] for row in rows]
+    assert probabilities[0] > probabilities[19] > probabilities[20] == probabilities[-1]
 
 
 @pytest.mark.filterwarnings("error")

@@ -175,6 +175,18 @@ def test_backup_holds_every_model_and_an_update_that_arrives_during_it(
         assert_has_cluster_weights(fleet, device, name)
 
 
+def test_restore_refuses_a_budget_that_an_added_model_does_not_fit(create_fleet):
+    fleet = create_fleet(replace(HOURLY, daily_bytes=1_000_000, round_seconds=None))
+    fleet.add_model("second", 0.05)
+    fleet.read_output("backup", "--output", path := fleet.directory / "backup")
+    lose_all_disks(fleet)
+
+    for options in ("--daily-bytes",), ("--site-setting", "a", "daily-bytes"):
+        assert "'second' does not fit" in fleet.read_error("restore", path, *options, 40_000)
+    fleet.read_output("restore", path, "--daily-bytes", 800_000)
+    assert fleet.client.select_model("second").get_status().plan.share_bytes == 40_000
+
+
 def run_two_days_with_reboots(stack, directory, daily_bytes, added_share):
     settings = Settings(daily_bytes=daily_bytes, quorum=1, recipe=Recipe(server_rate=64.0))
     directory.mkdir()

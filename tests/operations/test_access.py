@@ -3,6 +3,7 @@ import re
 import socket
 import stat
 
+import numpy as np
 import pytest
 
 from sparsefed import connect_operator
@@ -100,6 +101,27 @@ def test_client_reports_a_wrong_token(cluster):
         pytest.raises(InputError, match="operator token"),
     ):
         client.get_status()
+
+
+def test_client_takes_the_text_of_the_files_and_refuses_other_arguments(cluster):
+    path, address = cluster.config.get_authority_path("operator"), "https://{}/"
+    addresses = [address.format(cluster.config.nodes[0].operator_address)]
+    authority, token = path.read_text(), cluster.config.load_operator_token()
+    with OperatorClient(addresses, authority, f"{token}\n") as client:
+        assert client.enroll_devices([("12", "Oslo", np.int64(256))])[0].tier == 256
+        with pytest.raises(InputError, match="device_id must be a string"):
+            client.enroll_devices([(12, "Oslo", 256)])
+        with pytest.raises(InputError, match="round_seconds must be a finite number"):
+            client.update_settings(round_seconds=float("nan"))
+    for arguments, cause in [
+        ((addresses[0], authority, token), "addresses must be a list"),
+        ((["node0:port"], authority, token), "is not HOST:PORT"),
+        ((addresses, str(path), token), "must be the text of the file"),
+        ((addresses, "", token), "must be the text of the file"),
+        ((addresses, authority, f"{token}\n{token}"), "token must be one line"),
+    ]:
+        with pytest.raises(InputError, match=cause):
+            OperatorClient(*arguments)
 
 
 def test_client_does_not_revoke_the_characters_of_one_id(cluster):

@@ -11,6 +11,7 @@ from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import initialize_cluster
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.errors import InputError
+from sparsefed.operations import fleet
 from sparsefed.operations.enrollment import EnrollmentRequest, InventoryRow, Registrar
 from sparsefed.operations.fleet import FleetMonitor
 from sparsefed.storage.blob_directory import LocalBlobStore
@@ -57,6 +58,25 @@ async def test_callers_share_a_slow_scan_and_do_not_wait_for_it(context, monkeyp
     may_continue.set()
     assert (await monitor.get_summary()).total.device_count == len(DEVICE_IDS)
     assert len(scans) == 1
+
+
+@pytest.mark.parametrize(
+    ("scan_seconds", "age_seconds", "is_reused"), [(4, 11, True), (1, 11, False), (4, 31, False)]
+)
+async def test_large_fleet_gets_a_recent_slow_scan_while_the_next_one_runs(
+    context, monkeypatch, scan_seconds, age_seconds, is_reused
+):
+    monkeypatch.setattr(fleet, "COMPILED_DEVICE_COUNT", len(DEVICE_IDS))
+    monkeypatch.setattr(fleet, "_SCAN_WAIT_SECONDS", 3600)
+    monitor = FleetMonitor(context, scanner := FleetScanner(context))
+    first_scan = await monitor.get_scan()
+    scanner.end_time = scanner.start_time + scan_seconds
+    now = scanner.start_time + age_seconds
+    monkeypatch.setattr(fleet, "time", SimpleNamespace(monotonic=lambda: now))
+
+    assert (await monitor.get_scan() is first_scan) == is_reused
+    await monitor._task
+    assert scanner.latest is not first_scan
 
 
 async def test_leader_does_not_wait_for_a_slow_scan(context, monkeypatch):

@@ -250,6 +250,15 @@ def test_restore_of_an_earlier_backup_erases_again(cluster, erased, tmp_path):
     assert_is_erased(cluster, erased, tmp_path)
 
 
+def test_restore_accepts_the_revocation_of_an_id_that_its_backup_has_erased(
+    cluster, erased, tmp_path
+):
+    cluster.read_output("backup", "--output", tmp_path / "erased")
+    lose_all_disks(cluster)
+    cluster.read_output("restore", tmp_path / "erased", "--revoke", NAME)
+    assert_is_erased(cluster, erased, tmp_path)
+
+
 def test_revoked_id_can_be_erased_after_a_restore_has_lost_its_record(cluster, devices, tmp_path):
     cluster.read_output("backup", "--output", tmp_path / "earlier")
     cluster.enroll([(NAME, SITE, 128)])

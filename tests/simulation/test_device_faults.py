@@ -40,7 +40,11 @@ def test_fleet_recovers_from_an_outage_a_reboot_and_a_wipe(tmp_path):
 
 def test_faulty_devices_barely_change_the_error(tmp_path):
     honest, faulty = (
-        simulate_scenario(tmp_path / str(share), fleet={"device_count": 120, "faulty_share": share})
+        simulate_scenario(
+            tmp_path / str(share),
+            fleet={"device_count": 120, "faulty_share": share},
+            evaluation={"interval_hours": 24},  # Only the final error is compared.
+        )
         for share in (0.0, 0.05)
     )
     assert faulty["devices"]["faulty_count"] == 6

@@ -4,6 +4,7 @@ import re
 import pytest
 
 from sparsefed.audit.history import find_histories
+from sparsefed.campaign.results import ScheduleResult, summarize_campaign
 from sparsefed.campaign.simulations import create_schedule, find_problems
 from sparsefed.simulation.report.builder import write_report
 from sparsefed.simulation.run.fault_actions import FAULT_ACTIONS
@@ -99,14 +100,30 @@ def test_jump_of_all_clocks_repeats_no_further_request_on_faulty_links(tmp_path)
     assert (report["updates"], report["rounds"]) == (expected["updates"], expected["rounds"])
 
 
-def test_short_campaign_passes_on_three_and_five_nodes(tmp_path):
+@pytest.mark.parametrize(("seed", "node_count"), [(1, 3), (2, 5)])
+def test_short_campaign_passes_on_three_and_five_nodes(tmp_path, seed, node_count):
     status, output, errors = run_sparsefed(
-        "campaign", "--schedule-count=2", "--job-count=1", "--output-directory", tmp_path
+        "campaign", f"--first-seed={seed}", "--schedule-count=1", "--output-directory", tmp_path
     )
     assert status == 0, output + errors
     summary = json.loads((tmp_path / "campaign.json").read_text())
+    assert [schedule["node_count"] for schedule in summary["schedules"]] == [node_count]
+    assert sum(kind["fault_count"] for kind in summary["recovery"].values()) == 3
+
+
+def test_campaign_runs_each_seed_and_reports_those_that_fail(tmp_path):
+    options = "--schedule-count=2", "--job-count=1", "--python=false"
+    assert run_sparsefed("campaign", *options, "--output-directory", tmp_path)[0] == 1
+    summary = json.loads((tmp_path / "campaign.json").read_text())
     assert [schedule["node_count"] for schedule in summary["schedules"]] == [3, 5]
-    assert sum(kind["fault_count"] for kind in summary["recovery"].values()) == 6
+    assert summary["failed_seeds"] == [1, 2]
+
+
+def test_summary_has_the_recoveries_of_all_schedules():
+    faults = [{"kind": "kill", "phase": None, "recovery_seconds": x} for x in (1.0, 3.0)]
+    results = [ScheduleResult(seed, "simulation", 3, faults=[faults[seed]]) for seed in (0, 1)]
+    expected = {"fault_count": 2, "median_seconds": 2.0, "maximum_seconds": 3.0}
+    assert summarize_campaign(results)["recovery"] == {"kill": expected}
 
 
 def test_schedules_are_valid_and_cover_every_kind_in_every_phase(tmp_path):

@@ -54,3 +54,22 @@ def test_exception_of_a_task_reaches_the_caller():
 
     with pytest.raises(KeyError, match="cause"):
         loop.run_tasks([fail_after_waiting])
+
+
+def test_deferred_task_runs_after_ready_sockets_and_before_waiting_ones(sockets):
+    loop, events = TaskLoop(), []
+    receiver, sender = sockets
+
+    def compute():
+        loop.wait_for_ready_tasks()
+        events.append("computed")
+        sender.send(b"second")
+
+    def receive():
+        for _ in range(2):
+            assert loop.wait_for_socket(receiver, EVENT_READ, 600)
+            events.append(receiver.recv(10))
+
+    sender.send(b"first")
+    loop.run_tasks([compute, receive])
+    assert events == [b"first", "computed", b"second"]

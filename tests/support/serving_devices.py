@@ -22,6 +22,7 @@ class ServingDevice(ScriptedDevice):
         self.error_level = USUAL_ERROR_LEVEL
         self.error_percent = 100
         """What it reports for any candidate. None: it sends no comparison."""
+        self.day_error_percent = None
         self.fields = {"agent_version": VERSION_CODE, "error_percent": 90}
 
     @property
@@ -46,7 +47,11 @@ class ServingDevice(ScriptedDevice):
         if assignment and assignment.scores_candidate and self.error_percent:
             versions = assignment.version, assignment.candidate_version
             fields["comparison"] = Comparison(
-                *versions, 12, self.error_percent, error_level=self.error_level
+                *versions,
+                12,
+                self.error_percent,
+                error_level=self.error_level,
+                day_error_percent=self.day_error_percent,
             )
         answer = await super().request(**fields | changes)
         self.assignment = answer.reply.serving

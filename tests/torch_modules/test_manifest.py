@@ -159,6 +159,11 @@ def test_scripted_module_is_refused():
         create_manifest(torch.jit.script(nn.Linear(4, 2)))
 
 
+def test_class_of_a_module_is_refused():
+    with pytest.raises(InputError, match="must be an instance"):
+        create_manifest(nn.Linear)
+
+
 def test_module_with_two_arguments_needs_example_inputs():
     module = Network(lambda self, x, y: self.mlp(x + y), mlp=create_mlp())
 

@@ -123,6 +123,20 @@ def create_trainer(module, get_batch, *arguments):
     return trainer, generator.normal(0, 0.3, manifest.parameter_count).astype(np.float32)
 
 
+@pytest.mark.parametrize(
+    ("batch", "loss", "cause"),
+    [
+        (torch.ones(2, 4), torch.nn.MSELoss(), r"get_batch must return \(inputs, targets\)"),
+        ((torch.ones(2, 4), torch.ones(2, 1)), torch.nn.MSELoss(reduction="none"), "one value"),
+    ],
+)
+def test_batch_without_targets_and_loss_without_a_reduction_are_refused(batch, loss, cause):
+    trainer, weights = create_trainer(create_module(), lambda: batch, loss)
+
+    with pytest.raises(InputError, match=cause):
+        trainer.train(weights, 1, 1, 0.35, 0, lambda: True)
+
+
 def test_missing_input_does_not_reach_the_normalization_statistics():
     inputs, targets = torch.randn(16, 4), torch.zeros(16, 1)
     incomplete_inputs = inputs.clone()

@@ -4,8 +4,9 @@
 
 All figures are percentages. A calibration error is the share of congested rows in a bin of
 `congestion_probability`, minus the bin's mean probability. `by chance` is how large the worst
-bin's error is if every probability is right and the rows are independent. The agent's rule runs
-without its point forecast, and with the default hold time.
+bin's error is in another sample of devices from a calibrated fleet, by a wild bootstrap: the rows
+of one device are not independent. The agent's rule runs without its point forecast, and with the
+default hold time.
 """
 
 import argparse
@@ -40,14 +41,13 @@ def sum_bins(device: CongestionRows) -> np.ndarray:
     return np.array([np.bincount(bins, values, BIN_COUNT) for values in (errors, None)])
 
 
-def describe_chance_error(devices: list[CongestionRows]) -> str:
+def describe_chance_error(bins: np.ndarray) -> str:
     """Return the median and the 95th percentile of the worst bin's absolute error."""
-    probabilities = np.frombuffer(b"".join(device.scores["fleet"] for device in devices), "<f4")
-    bins = np.minimum(BIN_COUNT * probabilities, BIN_COUNT - 1).astype(int)
-    generator, counts = np.random.default_rng(0), np.bincount(bins).clip(min=1)
-    outcomes = (generator.random(len(bins)) < probabilities for _ in range(SAMPLE_COUNT))
-    errors = [np.abs(np.bincount(bins, x - probabilities) / counts).max() for x in outcomes]
-    return "{:.1f}, at most {:.1f}".format(*100 * np.quantile(errors, [0.5, 0.95]))
+    errors, counts = bins[:, 0], bins[:, 1].sum(axis=0).clip(min=1)
+    residuals = errors - bins[:, 1] * errors.sum(axis=0) / counts
+    signs = np.random.default_rng(0).choice([-1, 1], (SAMPLE_COUNT, len(bins)))
+    worst_errors = np.abs(signs @ residuals / counts).max(axis=1)
+    return "{:.1f}, at most {:.1f}".format(*100 * np.quantile(worst_errors, [0.5, 0.95]))
 
 
 def replay_agent(device: CongestionRows) -> np.ndarray:
@@ -107,7 +107,7 @@ def describe_run(directory: Path) -> dict[str, object]:
         "fewer congested minutes": f"{100 * (1 - minutes['fleet'] / minutes['reactive']):.1f}",
         "mean calibration error": f"{100 * np.average(np.abs(errors), weights=counts):.2f}",
         "worst bin": describe_interval(lambda v: v[:, 0].sum() / v[:, 1].sum(), bins[..., worst]),
-        "by chance": describe_chance_error(congestion),
+        "by chance": describe_chance_error(bins),
         "bins": " ".join(f"{100 * x:+.0f} ({n:.0f})" for x, n in zip(errors, counts, strict=True)),
         "the agent's rule": describe_agent(congestion),
     }

@@ -20,14 +20,23 @@ from numpy.typing import NDArray
 from sparsefed import open_agent, run_agent
 from sparsefed.access_point.forecast_host import ForecastHost
 from sparsefed.device.agent import Agent
+from sparsefed.device.host import Host
+from sparsefed.device.models.added_model import ModelProvider
+from sparsefed.device.models.peers import Peers
 from sparsefed.device.state.storage import DirectoryStorage
+from sparsefed.device.trainer import Trainer
 from sparsefed.telemetry.read_options import ReadOptions
 
 TELEMETRY_FILE_NAME = "telemetry.csv"
 ACTIVATIONS_FILE_NAME = "activations.txt"
+SERVINGS_FILE_NAME = "servings.txt"
 _FIXED_POINT_SCALE = 2.0**20
 _REBOOT_SECONDS = 0.2
 _FLASH_ERROR_PROBABILITY = 0.02
+
+
+def get_log_directory(enrollment_directory: Path, model_id: int) -> Path:
+    return enrollment_directory / f"log-{model_id}"
 
 
 def get_change_path(directory: Path, sequence: int) -> Path:
@@ -46,19 +55,28 @@ class _RecordingHost(ForecastHost):
         output = Path(os.devnull).open("w")  # noqa: SIM115
         super().__init__(agent, directory / TELEMETRY_FILE_NAME, ReadOptions(), output)
         self._agent = agent
-        self._directory = directory
+        self._directory = get_log_directory(directory, agent.model_id)
+        self._directory.mkdir(exist_ok=True)
         self._is_rebooting = is_rebooting
-        self._activation = ""
+        self._last_lines: dict[str, str] = {}
 
     def poll(self) -> None:
-        model = self._agent.head
-        checksum = zlib.crc32(model.get_lattice().data)
-        activation = f"{model.version} {model.shell_count} {checksum}\n"
-        if model.is_loaded and activation != self._activation:
-            self._activation = activation
-            with (self._directory / ACTIVATIONS_FILE_NAME).open("a") as file:
-                file.write(activation)
+        head, served = self._agent.head, self._agent.model
+        if head.is_loaded:
+            checksum = zlib.crc32(head.get_lattice().data)
+            self._log_values(ACTIVATIONS_FILE_NAME, head.version, head.shell_count, checksum)
+        if served.is_usable:
+            with suppress(OSError):  # A copy is read from the flash.
+                checksum = zlib.crc32(head.get_lattice(served.published_version).data)
+                values = served.version, served.published_version, served.shell_count, checksum
+                self._log_values(SERVINGS_FILE_NAME, *values)
         super().poll()
+
+    def _log_values(self, file_name: str, *values: int) -> None:
+        if (line := " ".join(map(str, values))) != self._last_lines.get(file_name):
+            self._last_lines[file_name] = line
+            with (self._directory / file_name).open("a") as file:
+                file.write(f"{line}\n")
 
     def sleep(self, seconds: float) -> None:
         if self._is_rebooting:
@@ -85,6 +103,15 @@ class _RecordingHost(ForecastHost):
 
     def measure_error_ratio(self, weights: NDArray[np.float32], shell_count: int) -> float | None:
         return self.forecaster.measure_error_ratio(weights, shell_count)
+
+
+class _RecordingProvider(ModelProvider):
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+
+    def open_model(self, name: str, agent: Agent, peers: Peers) -> tuple[Trainer, Host]:
+        host = _RecordingHost(agent, self._directory, is_rebooting=False)
+        return host, host
 
 
 def _inject_flash_errors() -> None:
@@ -126,8 +153,8 @@ def main() -> None:
     while True:
         with open_agent(arguments.directory) as agent, suppress(_RebootError):
             host = _RecordingHost(agent, arguments.directory, arguments.rebooting)
-            run_agent(agent, host, host)
-        for path in itertools.chain(*map(state_directory.glob, ["schedule", "shell-*"])):
+            run_agent(agent, host, host, models=_RecordingProvider(arguments.directory))
+        for path in itertools.chain(*map(state_directory.rglob, ["schedule", "shell-*"])):
             path.unlink()
         time.sleep(_REBOOT_SECONDS)
 

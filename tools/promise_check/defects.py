@@ -60,10 +60,56 @@ DEFECTS = {
         "MasterModel.roll_back = lambda self, lattice: _roll_back(self, lattice // 2)",
     ),
     "ignore_quorum": Defect(
-        "check_quorums", "coordinator/leader/rounds.py", "count_updates = lambda segments: 10**6"
+        "check_quorums",
+        "coordinator/leader/rounds.py",
+        # The recorder cannot read a version below the added model's minimum update count.
+        "_count = count_updates\ncount_updates = lambda segments: 10**6 * (_count(segments) >= 4)",
+    ),
+    "ignore_site_pins": Defect(
+        "check_assignments",
+        "coordinator/rollouts/assignment.py",
+        "find_pin = lambda record, site: record.pins.get(FLEET_PIN)",
+    ),
+    "serve_the_head": Defect(
+        "check_switches",
+        "device/serving/served_model.py",
+        "ServedModel._find_held = lambda self, *versions: None",
+    ),
+    "reuse_serving_numbers": Defect(
+        "check_servings",
+        "device/serving/served_model.py",
+        "ServedModel.version = property(lambda self: self.published_version)",
+    ),
+    "pin_undone_versions": Defect(
+        "check_undone_versions",
+        "coordinator/rollouts/changes.py",
+        "async def is_version_undone(*arguments):\n    return False",
+    ),
+    "ignore_minimum_count": Defect(
+        "check_minimum_counts",
+        "coordinator/leader/master.py",
+        "import msgspec\n"
+        "_apply = MasterModel.apply_version\n"
+        "MasterModel.apply_version = lambda self, merge, plan: _apply(\n"
+        "    self, merge, msgspec.structs.replace(plan, minimum_update_count=0)\n"
+        ")",
+    ),
+    "ignore_shares": Defect(
+        "check_shares",
+        "coordinator/gateway/shares.py",
+        "_has_contact_today = lambda context, record, model_id: False",
+    ),
+    "send_unshared_reports": Defect(
+        "check_sharing",
+        "device/privacy/guard.py",
+        "import dataclasses\n"
+        "_restrict = PrivacyGuard.restrict_check_in\n"
+        "PrivacyGuard.restrict_check_in = lambda *arguments: dataclasses.replace(\n"
+        "    _restrict(*arguments), interval_seconds=300\n"
+        ")",
     ),
     "send_exact_error": Defect(
-        "check_privacy", "device/reporter.py", "Reporter._measure_errors = lambda self: (73, None)"
+        "check_privacy", "device/reporter.py", "Reporter._measure_errors = lambda self: _Errors(73)"
     ),
 }
 

@@ -74,12 +74,12 @@ class Gateways:
         )
         return done.pop().result() if done and draw() >= _LOSS_PROBABILITY else None
 
-    async def request_status(self, body: bytes) -> int:
+    async def send_reliably(self, body: bytes) -> HttpMessage:
         """Repeat `body` until a gateway answers with another status than 503."""
         while True:
             response = await self._exchange(body)
             if response and response.status != HTTPStatus.SERVICE_UNAVAILABLE:
-                return response.status
+                return response
             await asyncio.sleep(0.2)
 
     async def wait_until_idle(self) -> None:

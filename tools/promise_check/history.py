@@ -7,11 +7,14 @@ from typing import Any
 
 import msgspec
 
+from sparsefed.protocol.messages import DEFAULT_MODEL_ID
+
 HISTORY_FILE_NAME = "history.jsonl.gz"
 
 
-class Event(msgspec.Struct, frozen=True, tag=True):
-    pass
+class Event(msgspec.Struct, frozen=True, tag=True, kw_only=True):
+    model_id: int = DEFAULT_MODEL_ID
+    """The model of an `Exchange` or an `AgentRequest` is in its message instead."""
 
 
 class Model(Event, frozen=True):
@@ -20,6 +23,9 @@ class Model(Event, frozen=True):
 
 class Enrollment(Event, frozen=True):
     device_numbers: dict[str, int]
+    sites: dict[int, str]
+    """By device number."""
+    shares_nothing: bool
 
 
 class Exchange(Event, frozen=True):
@@ -60,6 +66,7 @@ class FinalState(Event, frozen=True):
     record_digests: dict[int, str]
     lattice_digests: dict[int, str]
     staged_updates: list[dict[str, Any]]
+    device_ids: list[str]
 
 
 class AgentRequest(Event, frozen=True):
@@ -75,11 +82,15 @@ class AgentResult(Event, frozen=True):
 
     device_number: int
     is_rebooting: bool
+    has_spent_budget: bool
+    """By the agent's log. No check depends on it."""
     kill_count: int
     wire_bytes: dict[int, int]
     """From the interface counters, by UTC day."""
     activations: list[tuple[int, int, int]]
     """The version, the shell count and the lattice's CRC-32."""
+    servings: list[tuple[int, int, int, int]]
+    """The number that the firmware sees, and the same three values for the serving weights."""
     produced: bytes
     residual: bytes
     sequence: int

@@ -15,8 +15,10 @@ import msgspec
 import numpy as np
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig, NodeConfig
+from sparsefed.protocol.messages import DEFAULT_MODEL_ID
+from sparsefed.protocol.models import AnnouncedModel
 
-from .history import FinalState, HistoryWriter, Observation, Operation
+from .history import AnyEvent, FinalState, HistoryWriter, Observation, Operation
 
 SETTINGS_PATH = "/v1/settings"
 ROLLBACK_PATH = "/v1/rollback"
@@ -30,7 +32,15 @@ def compute_record_digest(record: dict[str, Any]) -> str:
 
 
 class OperatorSession:
-    def __init__(self, config: ClusterConfig, history: HistoryWriter, seed: int) -> None:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        history: HistoryWriter,
+        seed: int,
+        added_model: AnnouncedModel | None = None,
+    ) -> None:
+        self._model_id = added_model.model_id if added_model else DEFAULT_MODEL_ID
+        self._query = {"model": added_model.name} if added_model else {}
         self._nodes = config.nodes
         self._history = history
         self._generator = random.Random(seed)
@@ -58,9 +68,7 @@ class OperatorSession:
             if status != HTTPStatus.OK:
                 raise ValueError(f"the cluster rejected the settings {changes}: {content.decode()}")
             result = msgspec.json.decode(content)
-        self._history.write_event(
-            Operation(start, time.monotonic(), SETTINGS_PATH, changes, True, result)
-        )
+        self.write_event(Operation(start, time.monotonic(), SETTINGS_PATH, changes, True, result))
 
     async def apply_change(self, path: str, body: object) -> None:
         """Repeat a request until a node accepts or rejects it."""
@@ -68,9 +76,7 @@ class OperatorSession:
         status, content = await self._request("POST", path, body)
         is_accepted = status == HTTPStatus.OK
         result = msgspec.json.decode(content) if is_accepted else content.decode()
-        self._history.write_event(
-            Operation(start, time.monotonic(), path, body, is_accepted, result)
-        )
+        self.write_event(Operation(start, time.monotonic(), path, body, is_accepted, result))
 
     async def observe_versions(self) -> None:
         """Record the versions that are new since the last call."""
@@ -78,7 +84,7 @@ class OperatorSession:
         end = time.monotonic()
         lattices = {item["version"]: await self._read_lattice(item["version"]) for item in records}
         self._observed_version += len(records)
-        self._history.write_event(Observation(end, records, lattices))
+        self.write_event(Observation(end, records, lattices))
 
     async def wait_until_ready(self) -> None:
         for node in self._nodes:
@@ -88,6 +94,7 @@ class OperatorSession:
         """Read every version from every node."""
         for node in self._nodes:
             records = await self._list_records(1, node)
+            page = msgspec.json.decode(await self._read("/v1/devices/search/0", node))
             state = FinalState(
                 node=node.name,
                 record_digests={item["version"]: compute_record_digest(item) for item in records},
@@ -96,8 +103,13 @@ class OperatorSession:
                     for version in range(1, len(records) + 1)
                 },
                 staged_updates=msgspec.json.decode(await self._read("/v1/staged-updates", node)),
+                device_ids=[item["device_id"] for item in page["devices"]],
             )
-            self._history.write_event(state)
+            self.write_event(state)
+
+    def write_event(self, event: AnyEvent) -> None:
+        """Record `event` for this session's model."""
+        self._history.write_event(msgspec.structs.replace(event, model_id=self._model_id))
 
     async def _list_records(
         self, first_version: int, node: NodeConfig | None = None
@@ -123,7 +135,8 @@ class OperatorSession:
         while True:
             url = f"https://{(node or self._generator.choice(self._nodes)).operator_address}{path}"
             with suppress(aiohttp.ClientError, OSError):
-                async with self._session.request(method, url, json=body) as response:
+                request = self._session.request(method, url, params=self._query, json=body)
+                async with request as response:
                     if response.status != HTTPStatus.SERVICE_UNAVAILABLE:
                         return response.status, await response.read()
             await asyncio.sleep(_RETRY_SECONDS)

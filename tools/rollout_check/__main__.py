@@ -29,7 +29,7 @@ from sparsefed.simulation.run.clock import ClockClient
 from sparsefed.simulation.run.local_run import RunOptions, run_simulation
 from sparsefed.simulation.scenario.definition import load_scenario
 from sparsefed.units import SECONDS_PER_HOUR
-from tools.rollout_check.patches import JUMP_FILE_NAME, install_patches
+from tools.rollout_check.patches import JUMP_FILE_NAME, apply_patches, install_patch
 
 COMMON_KEYS = [
     "model.parameter_count=65000",
@@ -141,7 +141,8 @@ def main() -> None:
     case, directory = arguments.case, arguments.directory.resolve()
     (output_directory := directory / case).mkdir(parents=True)
     is_training = CASES[case] is _TRAINING_KEYS
-    install_patches(output_directory, 1.0 if is_training else _TRAINING_SHARE, case == "shuffled")
+    share = 1.0 if is_training else _TRAINING_SHARE
+    install_patch(output_directory, apply_patches, str(output_directory), share, case == "shuffled")
     keys = [f"seed={arguments.seed}", f"fleet.device_count={arguments.device_count}"]
     scenario = load_scenario(None, [*keys, *COMMON_KEYS, *CASES[case]])
     cluster_directory, finish_window, state = (

@@ -4,18 +4,20 @@
 
 The files are two late versions from the case `trained`. Each seed has another fleet and time of
 day, and odd ones swap the versions. Devices report every 2 hours, without sockets, and the leader
-looks every 15 minutes for 6 hours. On a holiday, a tenth of the load remains from the start.
+looks every 15 minutes for 6 hours. On a holiday, a tenth of the load remains from 0 to 36 hours
+before the start.
 """
 
 import argparse
-from dataclasses import replace
+from dataclasses import astuple, replace
 from pathlib import Path
 
 import numpy as np
 
 from sparsefed.coordinator.devices.records import ServingReport
-from sparsefed.coordinator.rollouts.evidence import Pair, describe_harm, evaluate_pairs
-from sparsefed.device.serving.comparison import compute_error_level
+from sparsefed.coordinator.rollouts.evidence import Pair, describe_harm, evaluate_pairs, has_quorum
+from sparsefed.coordinator.rollouts.records import Metric
+from sparsefed.device.serving.comparison import create_comparison
 from sparsefed.model.weights import compute_weights
 from sparsefed.protocol.tiers import get_shell_count
 from sparsefed.simulation.devices.built_in_model import BuiltInModel
@@ -36,19 +38,23 @@ def list_reports(
     start = 7 * _DAY_ROWS + 12 * (seed * 7 % 24)
     if is_holiday:
         telemetry = replace(telemetry, values=telemetry.values.copy())
-        telemetry.values[start:] *= 0.1
+        telemetry.values[start - seed % 4 * _DAY_ROWS // 2 :] *= 0.1
     model = BuiltInModel(
         setup.scenario, setup.manifest, telemetry, 8 * _DAY_ROWS + _DAY_ROWS // 2, profile.tier
     )
-    row_count, reports = start + profile.index % _PERIOD_ROWS, []
+    row_count, reports = start + profile.index % _PERIOD_ROWS - _PERIOD_ROWS, []
     scorer = model.create_scorer(lambda: row_count)
     shell_count = get_shell_count(profile.tier, setup.manifest)
     loaders = [each[: setup.manifest.shell_bounds[shell_count]].copy for each in weights]
+    day_sums = None
     while (row_count := row_count + _PERIOD_ROWS) <= start + _ROLLOUT_ROWS:
         sums = scorer.score_pair(*loaders, shell_count)
-        percent = round(100 * (sums.candidate_squared_error / sums.squared_error) ** 0.5)
-        counts = sums[3] - sums[4], sums[5] - sums[6]
-        report = ServingReport(0, 1, sums.row_count, percent, *counts, compute_error_level(sums))
+        day_sums = day_sums or scorer.score_previous_day(*loaders, shell_count)
+        if (comparison := create_comparison(0, 1, sums, day_sums)) is None:
+            continue
+        fields = astuple(comparison)
+        counts = fields[4] - fields[5], fields[6] - fields[7]
+        report = ServingReport(0, 1, *fields[2:4], *counts, *fields[8:])
         reports.append((row_count - start, Pair(profile.site, profile.tier, report)))
     return reports
 
@@ -71,14 +77,14 @@ def main() -> None:
             list_reports(setup, fleet.get_profile(index), seed, ordered, arguments.holiday)
             for index in range(arguments.device_count)
         ]
-        rows = range(_PERIOD_ROWS + _LOOK_ROWS, _ROLLOUT_ROWS + 1, _LOOK_ROWS)
+        rows = range(_LOOK_ROWS, _ROLLOUT_ROWS + 1, _LOOK_ROWS)
         for look_count, row in enumerate(rows, 1):
             arrived = ([pair for time, pair in reports if time <= row] for reports in devices)
             latest = [pairs[-1] for pairs in arrived if pairs]
             evidence = evaluate_pairs(latest, fleet.count_tiers(), look_count, 0.0)
-            cause = cause or describe_harm(evidence)
+            cause = cause or (describe_harm(evidence) if has_quorum(evidence) else None)
         abort_count += cause is not None
-        error = evidence.estimates[0]
+        error = next(item for item in evidence.estimates if item.metric is Metric.DAY_ERROR)
         verdict = "accepted" if all(e.is_acceptable for e in evidence.estimates) else "undecided"
         verdict = "suspect" if any(e.is_suspect for e in evidence.estimates) else verdict
         print(

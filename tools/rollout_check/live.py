@@ -23,7 +23,7 @@ from sparsefed.simulation.scenario.definition import load_scenario
 from sparsefed.simulation.scenario.setup import create_setup
 from sparsefed.simulation.scenario.traffic import generate_telemetry
 from tools.rollout_check.__main__ import COMMON_KEYS
-from tools.rollout_check.patches import JUMP_FILE_NAME, install_patches
+from tools.rollout_check.patches import JUMP_FILE_NAME, apply_patches, install_patch
 
 _DEVICE_COUNT, _HISTORY_ROW_COUNT, _STEP_HOURS = 12, 900, 7 / 3600
 _COMMAND = sys.executable, "-m", "sparsefed"
@@ -97,7 +97,7 @@ class LiveFleet:
 def main() -> None:
     trained = np.load(Path(sys.argv[1]) / "trained.npy")
     (directory := Path(sys.argv[1]).resolve() / "live").mkdir()
-    install_patches(directory, 1.0, shuffles_targets=False)
+    install_patch(directory, apply_patches, str(directory), 1.0, False)
     with ExitStack() as stack:
         fleet = LiveFleet(stack, directory)
         get_rollouts = fleet.client.get_rollouts

@@ -1,20 +1,41 @@
-"""Changes to every process of a run. `install_patches` applies them through `sitecustomize`."""
+"""Changes to every process of a run. `install_patch` applies them through `sitecustomize`."""
 
 import os
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
 
 JUMP_FILE_NAME = "jump.npy"
 _EVALUATED_DEVICE_COUNT = 4
+_HEAD_OFFSET_DAYS = 1e-4
 
 
-def install_patches(directory: Path, training_share: float, shuffles_targets: bool) -> None:
-    arguments = str(directory), training_share, shuffles_targets
-    text = f"from {__name__} import apply_patches\napply_patches(*{arguments!r})\n"
+def install_patch(directory: Path, function: Callable[..., None], *arguments: object) -> None:
+    text = f"from {__name__} import {function.__name__} as patch\npatch(*{arguments!r})\n"
     (directory / "sitecustomize.py").write_text(text)
     os.environ["PYTHONPATH"] = os.pathsep.join([str(directory), str(Path(__file__).parents[2])])
+
+
+def evaluate_heads() -> None:
+    """Precede each evaluation by one of the devices' heads."""
+    from sparsefed.simulation.devices.federated_device import FederatedDevice
+    from sparsefed.simulation.scenario.setup import RunSetup
+
+    list_days, get_state = RunSetup.list_evaluation_days, FederatedDevice.get_model_state
+
+    def list_day_pairs(setup):
+        return [each for day in list_days(setup) for each in (day - _HEAD_OFFSET_DAYS, day)]
+
+    def get_head_or_served_state(device, time):
+        setup, head, state = device._context.setup, device._agent.head, get_state(device, time)
+        if time in map(setup.get_time, list_days(setup)) or not head.is_usable:
+            return state
+        return state._replace(model=(head.get_weights(), head.shell_count))
+
+    RunSetup.list_evaluation_days = list_day_pairs
+    FederatedDevice.get_model_state = get_head_or_served_state
 
 
 def apply_patches(directory: str, training_share: float, shuffles_targets: bool) -> None:

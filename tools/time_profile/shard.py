@@ -31,6 +31,7 @@ PHASES = {
     "join": (ClockClient, "join_run"),
     "prepare": (Shard, "__init__"),
     "window": (Shard, "run_window"),
+    "prefetch": (Shard, "prefetch_samples"),
     "output": (Shard, "write_output"),
 }
 # None of these switches to another greenlet, so their calls nest.
@@ -103,14 +104,18 @@ class PhaseRecorder:
         return run_request
 
 
+def install_timers(file):
+    recorder = PhaseRecorder(file)
+    targets = [(recorder.wrap_phase, name, *target) for name, target in PHASES.items()]
+    targets += [(recorder.wrap_activity, *activity) for activity in ACTIVITIES]
+    targets += [(recorder.wrap_request, name, *target) for name, target in REQUESTS.items()]
+    for wrap, name, owner, attribute in targets:
+        setattr(owner, attribute, wrap(name, getattr(owner, attribute)))
+
+
 def run_shard(timings_path, arguments):
     with Path(timings_path).open("w") as file:
-        recorder = PhaseRecorder(file)
-        targets = [(recorder.wrap_phase, name, *target) for name, target in PHASES.items()]
-        targets += [(recorder.wrap_activity, *activity) for activity in ACTIVITIES]
-        targets += [(recorder.wrap_request, name, *target) for name, target in REQUESTS.items()]
-        for wrap, name, owner, attribute in targets:
-            setattr(owner, attribute, wrap(name, getattr(owner, attribute)))
+        install_timers(file)
         return main(arguments)
 
 

@@ -124,6 +124,9 @@ def summarize_run(directory):
     for name, items in phases.items():
         print_phase(name, *zip(*items, strict=True))
     print_requests(steps)
+    records = (record for path in directory.rglob("shard-*.jsonl") for record in read_records(path))
+    seconds = sum(record["cpu_seconds"] for record in records if record["phase"] == "prefetch")
+    print(f"prefetches between the steps: mean CPU {seconds / len(steps[0]):.1f} s")
     for log_path in sorted(directory.rglob("node.log")):
         print_node(log_path, starts[0], end)
 

@@ -202,7 +202,10 @@ class ForecastHost(Host):
             while not is_training and self.stream.update_calibration(self.is_busy()):
                 if self.get_uptime() - start >= _CALIBRATION_TIME_SHARE * seconds:
                     break
-        super().sleep(max(start + seconds - self.get_uptime(), 0))
+        if self.source.has_backlog and not is_training and not self.is_busy():
+            self._next_poll_uptime = -math.inf  # The present has no forecast until its end.
+        else:
+            super().sleep(max(start + seconds - self.get_uptime(), 0))
 
     @defer_termination()
     def write_forecasts(self) -> None:

@@ -1,4 +1,4 @@
-"""Compares two sets of the forecaster's weights on a device's newest rows.
+"""Compares two sets of the forecaster's weights on a device's new rows, and on the day before.
 
 Both sets get the same inputs and one fixed guard: a fitted one would hide a harmful candidate. A
 false alarm is a warning of congestion without an overload up to its horizon. The surge flag cannot
@@ -6,6 +6,7 @@ serve for that, because its threshold holds the false alarm rate of any weights.
 See journal/serving-weights.md.
 """
 
+import math
 import operator
 from collections.abc import Callable, Sequence
 
@@ -22,6 +23,7 @@ from sparsefed.forecasting.guard import PRIOR_MODEL_SHARE, Guard
 from sparsefed.forecasting.surge.onsets import Mask, Values
 from sparsefed.protocol.serving import MINIMUM_COMPARED_ROW_COUNT
 from sparsefed.telemetry.measurements import apply_log_scale, list_origin_rows
+from sparsefed.units import SECONDS_PER_DAY
 
 _MAXIMUM_ROW_COUNT = 96  # Of one call. It bounds the delay of a check-in, and the memory.
 _ASSUMED_CAPACITY_QUANTILE = 0.9
@@ -46,6 +48,7 @@ class PairedScorer:
         self._config, self._forecaster, self._get_history = config, forecaster, get_history
         self._width_policy, self._sums, self._fits = width_policy, PairedSums(), BlockFits()
         self._last_time: float | None = None
+        self._start_time = 0.0
         self._list_new_origins(get_history())
 
     def score_pair(
@@ -56,6 +59,28 @@ class PairedScorer:
         if len(origins) < MINIMUM_COMPARED_ROW_COUNT:  # Most of a call's time is fixed.
             return self._sums
         self._last_time = float(history.telemetry.timestamps[origins[-1]])
+        self._sums = self._add_rows(self._sums, history, origins, loaders, shell_count)
+        return self._sums
+
+    def score_previous_day(
+        self, load_weights: WeightsLoader, load_candidate: WeightsLoader, shell_count: int
+    ) -> PairedSums:
+        history, loaders = self._get_history(), (load_weights, load_candidate)
+        telemetry, times = history.telemetry, (self._start_time - SECONDS_PER_DAY, self._start_time)
+        origins = self._list_origins(history)
+        start, stop = origins.searchsorted([telemetry.count_rows_until(time) for time in times])
+        stride = max(math.ceil((stop - start) / _MAXIMUM_ROW_COUNT), 1)
+        origins = origins[start:stop:stride]
+        return self._add_rows(PairedSums(), history, origins, loaders, shell_count)
+
+    def _add_rows(
+        self,
+        sums: PairedSums,
+        history: History,
+        origins: Rows,
+        loaders: Sequence[WeightsLoader],
+        shell_count: int,
+    ) -> PairedSums:
         policy = self._width_policy or _assume_policy(history.whole_target)
         for block, rows in generate_blocks(self._config, history, origins):
             block.adopt_fits(self._fits)
@@ -63,19 +88,23 @@ class PairedScorer:
             block_origins, origins = np.split(origins, [len(rows)])
             if block.has_fit:
                 outputs = self._predict_rows(block, rows, loaders, shell_count, policy.capacity)
-                sums = self._compare_outputs(history, block_origins, policy, *outputs)
-                self._sums = PairedSums(*map(operator.add, self._sums, sums))
-        return self._sums
+                block_sums = self._compare_outputs(history, block_origins, policy, *outputs)
+                sums = PairedSums(*map(operator.add, sums, block_sums))
+        return sums
 
     def _list_new_origins(self, history: History) -> Rows:
         telemetry = history.telemetry
         # The first rows of a device, or those after a backward step of its clock, are not new.
         if self._last_time is None or self._last_time > telemetry.end_time:
             self._last_time = telemetry.end_time if telemetry.row_count else None
+            self._start_time = self._last_time or 0.0
             return np.empty(0, np.intp)
-        # More samples may yet change the newest row, so it is no outcome.
-        rows = list_origin_rows(telemetry.values[:-1, 0], self._config.horizon_steps)
+        rows = self._list_origins(history)
         return rows[rows >= telemetry.count_rows_until(self._last_time)][-_MAXIMUM_ROW_COUNT:]
+
+    def _list_origins(self, history: History) -> Rows:
+        # More samples may yet change the newest row, so it is no outcome.
+        return list_origin_rows(history.telemetry.values[:-1, 0], self._config.horizon_steps)
 
     def _predict_rows(
         self,

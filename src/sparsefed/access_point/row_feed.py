@@ -102,6 +102,8 @@ class RowFeed:
         self._has_input = row_source.read_rows()
         if not is_reopened:
             row_source.check_start()
+        if isinstance(row_source, SampledRows):  # The next read replaces its faults.
+            self._record_file_faults()
         self._select_due_rows()
 
     @property
@@ -123,10 +125,7 @@ class RowFeed:
             if not (self._log.pending_count and self.row_source.interval_seconds):
                 self._has_input = self.row_source.read_rows()
             self._select_due_rows()
-        name = self.row_source.name
-        for file_fault, message in (self._value_faults | self.row_source.faults).items():
-            kind = _FILE_FAULT_KINDS.get(file_fault, DeviceFault.INVALID_FILE)
-            self._fault_log.record_fault(kind, file_fault, format_fault(Path(name), message))
+        self._record_file_faults()
         self._is_starting &= self.has_backlog
         has_newer_rows = self._is_starting or self._log.pending_count > self._due_count > 0
         fault = None if has_newer_rows else self.freshness.find_fault()
@@ -135,7 +134,7 @@ class RowFeed:
             self._fault_log.clear_fault(DeviceFault.STALE)
         if fault is not None:
             effect = "stops" if fault.stops_training else "continues only while new rows arrive"
-            message = f"{name}: {fault.message}; training {effect}"
+            message = f"{self.row_source.name}: {fault.message}; training {effect}"
             self._fault_log.record_fault(fault.kind, effect, message)
 
     def confirm_forecasts(self) -> None:
@@ -165,6 +164,12 @@ class RowFeed:
         """Store every row on flash, before a shutdown. The next start forecasts the unread ones."""
         self.row_source.read_rows()
         self._commit_rows(is_final=True)
+
+    def _record_file_faults(self) -> None:
+        path = Path(self.row_source.name)
+        for file_fault, message in (self._value_faults | self.row_source.faults).items():
+            kind = _FILE_FAULT_KINDS.get(file_fault, DeviceFault.INVALID_FILE)
+            self._fault_log.record_fault(kind, file_fault, format_fault(path, message))
 
     def _commit_rows(self, is_final: bool = False) -> None:
         self._log.commit(self.row_source.interval_seconds or DEFAULT_INTERVAL_SECONDS, is_final)

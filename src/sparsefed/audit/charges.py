@@ -7,7 +7,7 @@ from sparsefed.audit import events
 from sparsefed.audit.epochs import split_epochs
 from sparsefed.audit.result import Violation
 from sparsefed.budget.costs import compute_contact_bytes
-from sparsefed.protocol.messages import Reason
+from sparsefed.protocol.messages import Action, Reason
 
 # With these reasons, a gateway withholds parts that the ledger charged for in an earlier attempt.
 _WITHHOLDING_REASONS = (
@@ -111,6 +111,9 @@ class ChargeTracker:
                 return  # Only the reply to the next check-in says what the transfer was.
         else:
             self._add_upload(request.pending, reply)
+            is_day_only = reply.action is Action.CHECK_IN and request.day < reply.day
+            if is_unseen and is_day_only and not (reply.parts or reply.reason):
+                return  # The reply has only the new day. The next one says what the transfer was.
             self._add_transfer(reply)
             self._lost_transfer_numbers.discard(number)
             if is_unseen and reply.reason in _WITHHOLDING_REASONS:

@@ -11,6 +11,8 @@ from itertools import zip_longest
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from sparsefed.audit.epochs import check_restored_versions
 from sparsefed.audit.events import ClusterObserved, VersionClaim
 from sparsefed.audit.history import EVENTS_FILE_NAME, PAYLOADS_FILE_NAME
@@ -40,8 +42,12 @@ class VersionPart(NamedTuple):
 def audit_histories(directories: Sequence[Path]) -> AuditResult:
     """Audit the histories that the shards of one run wrote to `directories`."""
     with open_parallel_map(choose_worker_count(list_history_files(directories))) as map_function:
-        shards = list(map_function(audit_shard, directories))
-        return check_shards(shards, VersionPart(0, 1), map_function)
+        return distribute_audit(directories, map_function)
+
+
+def distribute_audit(directories: Sequence[Path], map_function: MapFunction) -> AuditResult:
+    shards = list(map_function(audit_shard, directories))
+    return check_shards(shards, VersionPart(0, 1), map_function)
 
 
 def check_shards(
@@ -112,10 +118,15 @@ def select_observations(shards: Sequence[ShardSummary]) -> list[ClusterObserved]
     for shard in shards:
         for epoch_id, cluster in shard.clusters.items():
             by_epoch[epoch_id].append(cluster)
-    return [
-        max(clusters, key=lambda c: (len(c.versions), len(c.staged_updates)))
-        for clusters in by_epoch.values()
-    ]
+    return list(map(_merge_observations, by_epoch.values()))
+
+
+def _merge_observations(clusters: Sequence[ClusterObserved]) -> ClusterObserved:
+    """Return the last state, with the downloads of all shards that saw its versions."""
+    last = max(clusters, key=lambda c: (len(c.versions), len(c.staged_updates)))
+    items = (item for c in clusters if c.versions == last.versions for item in c.downloads)
+    downloads = {(item.version, item.checksums or ()): item for item in items}
+    return replace(last, downloads=tuple(downloads[key] for key in sorted(downloads)))
 
 
 def _audit_epoch(

@@ -13,6 +13,7 @@ from sparsefed.operations.connection import ClusterUnavailableError
 
 # The checksums of all other versions are compared with the lattices that devices activated.
 _DOWNLOADED_VERSION_COUNT = 8
+ALL_DOWNLOADS = slice(None)
 
 HistoryRecorder = Callable[[HistoryWriter, OperatorClient, list[int]], None]
 """Adds to the history of the shard that has the given device numbers."""
@@ -33,11 +34,15 @@ def collect_verdicts(writer: HistoryWriter, client: OperatorClient) -> None:
 
 
 def collect_cluster_state(
-    writer: HistoryWriter, client: OperatorClient, device_ids: Collection[str] = ()
+    writer: HistoryWriter,
+    client: OperatorClient,
+    device_ids: Collection[str] = (),
+    download_part: slice = ALL_DOWNLOADS,
 ) -> None:
     """Record the versions and the staged updates. Call it once all shards' devices have stopped.
 
-    `device_ids` are those of all shards, if the cluster may have others.
+    `device_ids` are those of all shards, if the cluster may have others. Shards that all call it
+    can each download the newest version, and `download_part` of the other selected ones.
     """
     while True:
         records = client.list_versions()
@@ -48,9 +53,10 @@ def collect_cluster_state(
         status = client.get_status()
         retained = [record.version for record in records if record.version >= status.oldest_version]
         named = {*status.rollouts.tags.values(), *status.rollouts.pins.values()} - {0}
+        selected = sorted({*_select_evenly(retained), *named})
         downloads = tuple(
             _download_version(client, version, writer.description.shell_bounds)
-            for version in sorted({*_select_evenly(retained), *named})
+            for version in selected[:-1][download_part] + selected[-1:]
         )
         # A commit in the meantime moves the staged updates and the retention window.
         if not client.list_versions(head_version + 1):

@@ -12,8 +12,11 @@ from typing import NamedTuple
 
 from sparsefed.benchmark.connection import Connection, open_connection
 from sparsefed.benchmark.hedging import Attempt, race_attempts
+from sparsefed.device.host import Host
+from sparsefed.device.observer import Observer
 from sparsefed.device.routing.hedging import HedgePolicy
-from sparsefed.device.schedule import FAILOVER_COUNT
+from sparsefed.device.schedule import ContactSchedule
+from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.device.transport import (
     TIMEOUT_GROWTH_FACTOR,
     StatusError,
@@ -41,9 +44,9 @@ from sparsefed.version import VERSION_CODE
 _CONTACT_TIMEOUT_SECONDS = 600
 _MAXIMUM_TIMEOUT_SECONDS = 30.0
 _FIRST_BACKOFF_SECONDS = 0.05
-_AGENT_FIRST_BACKOFF_SECONDS = 1.0
 _MAXIMUM_BACKOFF_SECONDS = 5.0
 _REPORTED_ERROR_PERCENT = 90
+_HOST, _GENERATOR = Host(), random.Random()
 
 
 @dataclass
@@ -99,6 +102,8 @@ class ContactResult:
     downlink_bytes: int = 0
     egress_bytes: int = 0
     """What the gateways have sent in all attempts, without TCP/IP headers."""
+    has_failed: bool = False
+    """Whether it has ended at its `attempt_limit`. If so, its latencies are lower bounds."""
     retry_count: int = 0
     hedge_count: int = 0
     download_digest: int = 0
@@ -118,6 +123,8 @@ class Endpoints:
     """Whether sockets have the agent's segment and buffer sizes, and retries its backoff."""
     daily_bytes: int = 0
     """Decides whether a device hedges."""
+    process_count: int = 1
+    """Of the load generator, which share the machine's ephemeral ports."""
 
 
 class ReplayContact:
@@ -141,6 +148,7 @@ class ReplayContact:
         self._connections: list[Connection] = []
         """Of the current attempt. The last one is in use."""
         self._hedge_policy = HedgePolicy()
+        self._schedule: ContactSchedule | None = None
 
     async def run(self) -> ContactResult:
         """Return once the update has a verdict, or the coordinator tells the device to wait."""
@@ -157,26 +165,38 @@ class ReplayContact:
                 except StatusError as error:
                     if error.status != HTTPStatus.SERVICE_UNAVAILABLE:
                         raise ConnectionError(str(error)) from None
-                    await self._back_off(error.retry_seconds)
+                    seconds = self._record_failure(error.retry_seconds, error.is_node_isolated)
                 except OSError:
-                    await self._back_off(0)
-                self._address_index += 1
-                if self._result.retry_count >= self._arrival.attempt_limit and not self._pending:
+                    seconds = self._record_failure(0, is_isolated=False)
+                if self._result.has_failed:
                     break
+                await asyncio.sleep(seconds)
+                self._address_index += 1
         self._result.contact_seconds = time.monotonic() - self._start_time
+        self._result.check_in_seconds = (
+            self._result.check_in_seconds or self._result.contact_seconds
+        )
         return self._result
 
-    async def _back_off(self, retry_after_seconds: float) -> None:
-        """Wait, for at least `retry_after_seconds` once every node has been tried."""
-        pass_count = self._result.retry_count // len(self._endpoints.addresses)
-        self._result.retry_count += 1
-        is_agent = self._endpoints.has_agent_options
-        is_failover = self._result.retry_count <= (1 if retry_after_seconds else FAILOVER_COUNT)
-        if is_agent and is_failover and not pass_count:
-            return
-        first_seconds = _AGENT_FIRST_BACKOFF_SECONDS if is_agent else _FIRST_BACKOFF_SECONDS
-        delay = min(first_seconds * 2**pass_count, _MAXIMUM_BACKOFF_SECONDS)
-        await asyncio.sleep(max(random.uniform(0, delay), retry_after_seconds if pass_count else 0))
+    def _record_failure(self, retry_after_seconds: float, is_isolated: bool) -> float:
+        """Return the seconds until the next attempt."""
+        result = self._result
+        pass_count = result.retry_count // len(self._endpoints.addresses)
+        result.retry_count += 1
+        if not self._endpoints.has_agent_options:
+            seconds = min(_FIRST_BACKOFF_SECONDS * 2**pass_count, _MAXIMUM_BACKOFF_SECONDS)
+            return max(random.uniform(0, seconds), retry_after_seconds if pass_count else 0)
+        schedule = self._schedule = self._schedule or ContactSchedule(
+            MemoryStorage(), _HOST, Observer(), _GENERATOR
+        )
+        has_alternative = result.retry_count < len(self._endpoints.addresses)
+        is_failover = has_alternative and (result.retry_count == 1 or not retry_after_seconds)
+        schedule.back_off(retry_after_seconds, 0.0, math.inf, is_failover, is_isolated)
+        is_exhausted = schedule.failure_count >= self._arrival.attempt_limit
+        result.has_failed = is_exhausted and not self._pending
+        # The verification needs the verdict, for which an agent would wait until a later round.
+        limit_seconds = _MAXIMUM_BACKOFF_SECONDS if is_exhausted else _MAXIMUM_TIMEOUT_SECONDS
+        return min(schedule.next_contact - _HOST.get_uptime(), limit_seconds)
 
     async def _exchange(self) -> bool:
         """Return False if the contact continues on another connection."""
@@ -226,7 +246,9 @@ class ReplayContact:
         address = self._addresses[self._address_index % len(self._addresses)]
         is_deferrable = self._arrival.is_deferrable and self._pending is None
         context = select_ssl_context(endpoints.tls_context, is_deferrable)
-        connection = await open_connection(address, context, seconds, endpoints.has_agent_options)
+        connection = await open_connection(
+            address, context, seconds, endpoints.has_agent_options, endpoints.process_count
+        )
         self._connections.append(connection)
         return connection
 

@@ -13,6 +13,7 @@ import struct
 import time
 from contextlib import ExitStack, suppress
 from http import HTTPStatus
+from pathlib import Path
 from typing import Any, NamedTuple, cast
 
 import httptools
@@ -25,6 +26,10 @@ from sparsefed.protocol import framing
 # The connections of a process share it, because each consumes its content at once.
 _RECEIVE_BUFFER = memoryview(bytearray(1 << 18))
 _PACKET_BYTES = 1_448
+_PORT_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
+# Once the even ports to an address are in use, Linux scans them all in each `connect`, for
+# milliseconds. The load generator would then collapse before an overloaded cluster does.
+_PORT_SHARE = 0.4
 _AGENT_SOCKET_OPTIONS: list[tuple[int, int, int | bytes]] = [
     (socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1_460),
     (socket.IPPROTO_TCP, socket.TCP_QUICKACK, 0),
@@ -102,7 +107,14 @@ class _ResponseParser:
 
 
 class Connection(asyncio.BufferedProtocol):
-    def __init__(self, tls_context: ssl.SSLContext, host: str, timeout_seconds: float) -> None:
+    def __init__(
+        self,
+        tls_context: ssl.SSLContext,
+        host: str,
+        timeout_seconds: float,
+        ports: asyncio.Semaphore,
+    ) -> None:
+        self._ports: asyncio.Semaphore | None = ports
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._tls = tls_context.wrap_bio(self._incoming, self._outgoing, server_hostname=host)
         self._timeout_seconds = timeout_seconds
@@ -182,6 +194,12 @@ class Connection(asyncio.BufferedProtocol):
         if self._parser is not None:
             self._parser.response.cancel()  # Nobody may be left to retrieve its error.
         self._transport.abort()  # Like the agent, it sends no closing alert.
+        self.release_port()
+
+    def release_port(self) -> None:
+        if self._ports is not None:
+            self._ports.release()
+            self._ports = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -212,13 +230,30 @@ def _resolve_address(address: str) -> tuple[int, Any]:
     return family, socket.getaddrinfo(host.strip("[]"), port, family, socket.SOCK_STREAM)[0][4]
 
 
+@functools.lru_cache(1_024)
+def _get_port_semaphore(
+    loop: asyncio.AbstractEventLoop, address: str, process_count: int
+) -> asyncio.Semaphore:
+    """Return what bounds the connections of `loop` to `address`."""
+    first_port, last_port = map(int, _PORT_RANGE_PATH.read_text("ascii").split())
+    return asyncio.Semaphore(math.ceil(_PORT_SHARE * (last_port - first_port) / process_count))
+
+
 async def open_connection(
-    address: str, tls_context: ssl.SSLContext, timeout_seconds: float, has_agent_options: bool
+    address: str,
+    tls_context: ssl.SSLContext,
+    timeout_seconds: float,
+    has_agent_options: bool,
+    process_count: int,
 ) -> Connection:
     (family, socket_address), loop = _resolve_address(address), asyncio.get_running_loop()
-    connection = Connection(tls_context, socket_address[0], timeout_seconds)
+    ports = _get_port_semaphore(loop, address, process_count)
+    async with asyncio.timeout(timeout_seconds):
+        await ports.acquire()
+    connection = Connection(tls_context, socket_address[0], timeout_seconds, ports)
     async with asyncio.timeout(timeout_seconds):
         with ExitStack() as stack:
+            stack.callback(connection.release_port)
             raw_socket = stack.enter_context(socket.socket(family))
             raw_socket.setblocking(False)
             for option in _AGENT_SOCKET_OPTIONS if has_agent_options else ():

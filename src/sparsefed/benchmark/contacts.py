@@ -43,6 +43,7 @@ _CONTACT_FIELDS = {
     "base_version": "u4",
     "reason": "u1",
     "is_current": "?",
+    "has_failed": "?",
     "uplink_bytes": "u4",
     "downlink_bytes": "u4",
     "egress_bytes": "u4",
@@ -153,6 +154,7 @@ def summarize_contacts(contacts: Rows) -> dict[str, float]:
         "acknowledgement_p99_seconds": float(np.percentile(latencies, 99)),
         "acknowledgement_maximum_seconds": float(latencies.max()),
         "contact_p99_seconds": float(np.percentile(contacts["contact_seconds"], 99)),
+        "failed_contact_count": int(contacts["has_failed"].sum()),
         **{
             name: int(contacts[name].sum())
             for name in ("retry_count", "hedge_count", "uplink_bytes", "downlink_bytes")

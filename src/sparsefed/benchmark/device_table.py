@@ -1,5 +1,7 @@
 """The states of replayed devices as rows of an array, so that 10,000,000 take under 1 GB."""
 
+import functools
+import random
 import time
 from typing import Any
 
@@ -11,7 +13,8 @@ from sparsefed.benchmark.sites import get_device_id, get_site_name
 from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
 from sparsefed.operations.client import OperatorClient
-from sparsefed.operations.enrollment import EnrollmentRequest, InventoryRow
+from sparsefed.operations.enrollment import EnrollmentRequest, InventoryRow, IssuedSecret
+from sparsefed.operations.parallel_requests import send_in_parallel
 from sparsefed.protocol.messages import Identity, PartialDownload, ShellProgress
 from sparsefed.protocol.tiers import TIERS, get_shell_count
 
@@ -51,21 +54,21 @@ class DeviceTable:
         self, client: OperatorClient, numbers: Numbers, site_indices: Numbers, enrolls: bool
     ) -> None:
         """Enroll the devices, or else wait until another shard has. `site_indices` has all."""
-        batch_size = client.read_enrollment_limit()
-        for start in range(0, len(numbers), batch_size):
-            batch = numbers[start : start + batch_size]
-            rows = [
+        size, node_count = client.read_enrollment_limit(), len(client.get_status().nodes)
+        batches = [numbers[start : start + size] for start in range(0, len(numbers), size)]
+
+        def create_rows(batch: Numbers) -> list[InventoryRow]:
+            return [
                 InventoryRow(get_device_id(number), get_site_name(site), TIERS[number % len(TIERS)])
                 for number, site in zip(batch.tolist(), site_indices[batch].tolist(), strict=True)
             ]
-            if enrolls:
-                secrets = client.send_enrollment(EnrollmentRequest(rows)).secrets
-            else:
-                while client.read_credentials(rows[-1:]) is None:
-                    time.sleep(_POLL_SECONDS)
-                request = EnrollmentRequest(rows, is_dry_run=True, reads_secrets=True)
-                secrets = client.send_enrollment(request).secrets
-            issued = [secrets[row.device_id] for row in rows]
+
+        # One request at a time keeps the numbers in order, and its node works while this thread
+        # prepares the next. The enrollment occupies the first node's controller, so reads avoid it.
+        node_index = 0 if enrolls else random.randrange(1, max(node_count, 2))
+        send_rows = functools.partial(_request_secrets, enrolls=enrolls)
+        responses = send_in_parallel(client, send_rows, map(create_rows, batches), [node_index])
+        for batch, issued in zip(batches, responses, strict=True):
             if [item.device_number for item in issued] != batch.tolist():
                 raise InputError("another program enrolls devices in the benchmark's cluster")
             content = b"".join(item.secret for item in issued)
@@ -92,6 +95,18 @@ class DeviceTable:
 
     def write_rows(self, rows: Rows) -> None:
         self._states[rows["number"]] = rows["state"]
+
+
+def _request_secrets(
+    client: OperatorClient, rows: list[InventoryRow], enrolls: bool
+) -> list[IssuedSecret]:
+    request = EnrollmentRequest(rows)
+    if not enrolls:
+        while client.read_credentials(rows[-1:]) is None:
+            time.sleep(_POLL_SECONDS)
+        request = EnrollmentRequest(rows, is_dry_run=True, reads_secrets=True)
+    secrets = client.send_enrollment(request).secrets
+    return [secrets[row.device_id] for row in rows]
 
 
 def decode_device(row: np.void, model: Identity) -> ReplayDevice:

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from sparsefed.benchmark.client import Arrival, ReplayContact, ReplayDevice
 from sparsefed.benchmark.fleet import ReplayFleet
+from sparsefed.benchmark.load import LoadOptions
 from sparsefed.benchmark.updates import draw_indices
 from sparsefed.budget.recipe import Recipe, ServerOptimizer
 from sparsefed.budget.settings import MAXIMUM_DAILY_BYTES
@@ -41,7 +42,8 @@ def stage_first_version(fleet: ReplayFleet) -> None:
     indices = _draw_moves(fleet.manifest)
     payload = encode_sparse(indices, np.random.default_rng(0).choice([-1, 1], len(indices)))
     device = _select_device(fleet)
-    endpoints = fleet.create_workload(fleet.read_schedule(), 0).create_endpoints(_TIMEOUT_SECONDS)
+    options = LoadOptions(process_count=1, timeout_seconds=_TIMEOUT_SECONDS)
+    endpoints = fleet.create_workload(fleet.read_schedule(), 0).create_endpoints(options)
     result = asyncio.run(ReplayContact(Arrival(device), endpoints, lambda _: payload).run())
     if not result.acknowledged_shell_count:
         raise ConnectionError("the cluster did not acknowledge the update for version 1")

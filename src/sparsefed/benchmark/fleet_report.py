@@ -121,7 +121,7 @@ def create_report(
         **first.background_work,
         "contact_count": len(contacts),
         "update_count": int(is_acknowledged.sum()),
-        "contacts_per_second": len(contacts) / seconds,
+        "contacts_per_second": int(np.count_nonzero(~contacts["has_failed"])) / seconds,
         "egress_bytes_per_contact": float(contacts["egress_bytes"].mean()),
         **summarize_contacts(contacts),
         **(_summarize_fault(results, contacts, fault_time) if fault_time else {}),

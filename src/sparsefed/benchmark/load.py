@@ -64,13 +64,16 @@ class Workload:
             device_number, self.base_version, size, shell.nonzero_count, shell.norm_bound
         )
 
-    def create_endpoints(
-        self, timeout_seconds: float, has_agent_options: bool = False
-    ) -> Endpoints:
+    def create_endpoints(self, options: LoadOptions, has_agent_options: bool = False) -> Endpoints:
         tls_context = create_ssl_context(self.authority_certificate)
         daily_bytes = self.plan.daily_bytes if has_agent_options else 0
         return Endpoints(
-            self.addresses, tls_context, timeout_seconds, has_agent_options, daily_bytes
+            self.addresses,
+            tls_context,
+            options.timeout_seconds,
+            has_agent_options,
+            daily_bytes,
+            options.process_count,
         )
 
 
@@ -167,7 +170,7 @@ class _Worker:
         return request(self)
 
     def prepare_arrivals(self, workload: Workload, model: Identity, payloads: Payloads) -> None:
-        endpoints = workload.create_endpoints(self._options.timeout_seconds, has_agent_options=True)
+        endpoints = workload.create_endpoints(self._options, has_agent_options=True)
         self._runner = ContactRunner(endpoints, model, payloads)
         gc.freeze()  # A collection of the imported modules would delay contacts.
 
@@ -178,7 +181,7 @@ class _Worker:
         return self._runner.collect_contacts(waits)
 
     def prepare_contacts(self, workload: Workload, devices: Sequence[ReplayDevice]) -> None:
-        endpoints = workload.create_endpoints(self._options.timeout_seconds)
+        endpoints = workload.create_endpoints(self._options)
 
         @functools.cache
         def generate_device_payload(device_number: int, shell_count: int) -> bytes:

@@ -406,4 +406,6 @@ def _check_background_work(start: ClusterStatus, end: ClusterStatus) -> dict[str
 def _print_progress(slot: int, contacts: Rows) -> None:
     figures = summarize_contacts(contacts)
     latencies = [f"{name} {value:.2f}" for name, value in figures.items() if "_p" in name]
-    print(f"round {slot}: contact_count {len(contacts)}", *latencies, sep=", ", file=sys.stderr)
+    counts = [f"{name} {figures[name]}" for name in ("failed_contact_count", "retry_count")]
+    items = f"round {slot}: contact_count {len(contacts)}", *latencies, *counts
+    print(*items, sep=", ", file=sys.stderr)

@@ -28,6 +28,9 @@ from sparsefed.protocol.slack import compute_download_slack_bytes
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
 
+COHORT_MARGIN = 4 * len(TIERS)
+"""Bounds how much smaller than the mean a round's cohort is. A tier's range of ranks is rounded,
+and has up to three partial blocks, each of which can lack its turn."""
 # Contacts happen in the clock's last window of a round, but while a device may still start.
 _CONTACT_LEAD_SECONDS = 600
 
@@ -102,8 +105,7 @@ class RoundBenchmark:
             fleet.finish_window()
         first_version.synchronize_first_device(fleet)
         if options.shard_index == 0:
-            # Rounding within each tier can make a round's cohort smaller than the mean.
-            cohort_size = min(options.update_count + len(TIERS), options.device_count)
+            cohort_size = min(options.update_count + COHORT_MARGIN, options.device_count)
             hour_count = SECONDS_PER_DAY / SECONDS_PER_HOUR * cohort_size / options.device_count
             # In a small budget, the room for retransmissions would displace the widest shell.
             slack_bytes = compute_download_slack_bytes(status.plan.daily_bytes, is_gateway=False)

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from sparsefed.benchmark.device_table import Numbers, Rows
 from sparsefed.benchmark.traffic import Traffic
-from sparsefed.device.schedule import QUICK_RETRY_COUNT, compute_boot_spread
+from sparsefed.device.schedule import compute_boot_spread
 
 _BOOT_SECONDS = 90
 _RECOVERED_SHARE = 0.99
@@ -54,8 +54,7 @@ class Storm:
         self._attempt_times[indices] = math.inf
         versions = generator.integers(0, traffic.first_version, len(indices), endpoint=True)
         arrivals = traffic.create_arrivals(self._numbers[indices], times, versions)
-        is_first = self._failure_counts[indices] == 0
-        arrivals["attempt_limit"] = np.where(is_first, 1 + QUICK_RETRY_COUNT, 1)
+        arrivals["attempt_limit"][self._failure_counts[indices] > 0] = 1
         arrivals["is_deferrable"] = True
         return arrivals
 

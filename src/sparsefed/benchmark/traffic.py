@@ -9,6 +9,7 @@ from sparsefed.benchmark.contacts import ARRIVAL_DTYPE, FinishedContacts
 from sparsefed.benchmark.device_table import DeviceTable, Numbers, Rows
 from sparsefed.benchmark.sites import Sites
 from sparsefed.coordinator.state.scheduler import Schedule
+from sparsefed.device.schedule import QUICK_RETRY_COUNT
 from sparsefed.protocol.tiers import TIERS
 
 # Shares of a round. A gateway assigns no training in its second half, and may delay by 0.05.
@@ -16,6 +17,8 @@ _CHECK_IN_WINDOW = (0.03, 0.44)
 _DOWNLOAD_WINDOW = (0.03, 1.0)
 # By shell count: a device without BLAS, in the planner's round of 180 s.
 _TRAINING_SHARES = np.array([0.01, 0.026, 0.09])
+# After its quick retries, an agent returns in the next of the planner's rounds.
+_RETURN_SECONDS = 180
 _MISSED_SLOT_SHARE = 0.1
 _RECONNECTING_SHARE = 0.05
 _KEPT_DOWNLOAD_COUNT = 4  # Per round.
@@ -104,7 +107,7 @@ class Traffic:
         self._slots[numbers] = _BUSY_SLOT
         arrivals = np.zeros(count, ARRIVAL_DTYPE)
         arrivals["device"] = self._table.read_rows(numbers, versions, self._checksums)
-        arrivals["time"], arrivals["attempt_limit"] = times, math.inf
+        arrivals["time"], arrivals["attempt_limit"] = times, 1 + QUICK_RETRY_COUNT
         shares = _TRAINING_SHARES[arrivals["device"]["state"]["shell_count"] - 1]
         shares = shares * generator.uniform(0.5, 2, count)
         arrivals["training_seconds"] = shares * self.schedule.plan.round_seconds
@@ -119,6 +122,9 @@ class Traffic:
         answered = finished.contacts[finished.contacts["next_check_in"] > 0]
         seconds = answered["next_check_in"] - self.schedule.origin
         self._slots[answered["number"]] = seconds // self.schedule.plan.round_seconds
+        numbers = finished.contacts["number"][finished.contacts["has_failed"]]
+        slot_count = math.ceil(_RETURN_SECONDS / self.schedule.plan.round_seconds)
+        self._slots[numbers[~self._is_reserved[numbers]]] = self._scheduled_slot_count + slot_count
 
     def _compute_times(
         self, slot: int, window: tuple[float, float], shares: NDArray[np.float64]

@@ -209,12 +209,14 @@ def _add_node(arguments: argparse.Namespace) -> None:
         except InputError:
             pending_path.unlink(missing_ok=True)
             raise
-        pending_path.unlink(missing_ok=True)
-    command = ["sparsefed", "node", "--config", str(arguments.config), "--name", node.name]
-    print(f"Added {node.name}. Unless 'cluster up' runs this cluster, copy the directory to")
-    print(f"{node.host}, without authority_keys/ and the other nodes' keys, and run:")
-    print(f"  {shlex.join(command)}")
-    print("Install the release that the other nodes run: an earlier one cannot join.")
+        command = ["sparsefed", "node", "--config", str(arguments.config), "--name", node.name]
+        print_progress(
+            f"Added {node.name}. Unless 'cluster up' runs this cluster, copy the directory to\n"
+            f"{node.host}, without authority_keys/ and the other nodes' keys, and run:\n"
+            f"  {shlex.join(command)}\n"
+            "Install the release that the other nodes run: an earlier one cannot join."
+        )
+        pending_path.unlink(missing_ok=True)  # Until the result is printed, a repeat is expected.
 
 
 def _select_new_node(config: ClusterConfig, arguments: argparse.Namespace) -> NodeConfig:

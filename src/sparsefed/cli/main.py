@@ -98,6 +98,11 @@ def main(argv: Sequence[str] | None = None) -> int:
         )
         if error.name == "numpy":
             message = "NumPy 2.1 or later is not installed; OpenWrt has none for soft-float targets"
+    except UnicodeEncodeError as error:
+        # Python decodes an argument's invalid bytes as surrogates, which only a path accepts.
+        if error.encoding != "utf-8" or not any(error.object in text for text in command_line):
+            raise
+        message = f"the argument {os.fsencode(error.object)!r} is not UTF-8 text"
     except (InputError, OSError) as error:
         message = describe_error(error)
     print(f"sparsefed {command}: error: {message}", file=sys.stderr)

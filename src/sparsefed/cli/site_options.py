@@ -75,9 +75,16 @@ def record_site_budgets(arguments: argparse.Namespace, sites: Mapping[str, SiteS
             print(f"{config.directory} lacks the sites' budgets: {error}", file=sys.stderr)
 
 
-def change_pin(client: OperatorClient, arguments: argparse.Namespace) -> None:
-    if (version := arguments.pin_version) is not None:
+def change_pin(client: OperatorClient, arguments: argparse.Namespace, has_changes: bool) -> None:
+    """A pin is a request of its own. It follows the settings, whose refusal changes nothing."""
+    if (version := arguments.pin_version) is None:
+        return
+    try:
         client.set_pin(arguments.site, None if version == "auto" else version)
+    except InputError as error:
+        if has_changes:
+            raise InputError(f"the settings have changed, but not the pin: {error}") from error
+        raise
 
 
 def configure_site(arguments: argparse.Namespace, setting_changes: dict[str, object]) -> None:
@@ -90,13 +97,15 @@ def configure_site(arguments: argparse.Namespace, setting_changes: dict[str, obj
     if arguments.gate:
         raise InputError("--gate applies to the whole fleet, not to --site")
     with connect_operator(arguments) as client:
-        change_pin(client, arguments)
         if changes := setting_changes | get_site_changes(arguments):
             update_site(client, arguments.site, **changes)
+        # An empty cluster may await a restore.
+        if changes.keys() & {"daily_bytes", "sharing"} and (
+            (status := client.get_status()).device_count
+        ):
+            record_site_budgets(arguments, status.sites)
+        change_pin(client, arguments, bool(changes))
         status, fleet = client.get_status(), client.get_fleet(arguments.site, limit_sites=True)
-    # An empty cluster may await a restore.
-    if changes.keys() & {"daily_bytes", "sharing"} and status.device_count:
-        record_site_budgets(arguments, status.sites)
     if fleet is not None and arguments.site not in fleet.sites:
         print(f"No device is enrolled at the site {arguments.site!r} yet.", file=sys.stderr)
     site = status.sites.get(arguments.site, DEFAULT_SITE_SETTINGS)

@@ -180,12 +180,15 @@ class Agent:
         if (workspace := self.compute_change(trainer, assignment, should_continue)) is not None:
             self.updates.create_update(workspace, reply.head_version, assignment)
 
+    def get_training_seed(self) -> int:
+        return self.credential.device_number << 32 | self.updates.sequence
+
     def compute_change(
         self, trainer: Trainer, assignment: Assignment, should_continue: Callable[[], bool]
     ) -> NDArray[np.float32] | None:
         """Return the workspace with the local change, or None if the trainer had no data."""
         shell_count, step_count = assignment.shell_count, assignment.step_count
-        seed = self.credential.device_number << 32 | self.updates.sequence
+        seed = self.get_training_seed()
         set_input_noise(trainer, assignment.input_noise_percent / 100)
         prepare_train_call(trainer, step_count, seed)
         workspace = self.updates.allocate_workspace(assignment)

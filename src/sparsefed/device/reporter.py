@@ -11,6 +11,7 @@ from sparsefed.device.serving.comparison import CandidateComparison, Scorer, Tra
 from sparsefed.device.trainer import Trainer
 from sparsefed.protocol.faults import DeviceFault
 from sparsefed.protocol.messages import Action, CheckIn, Reply, round_error_percent
+from sparsefed.protocol.serving import Comparison
 from sparsefed.protocol.surges import SurgeCounts, decode_threshold
 from sparsefed.protocol.widening import decode_widening
 from sparsefed.units import SECONDS_PER_HOUR
@@ -61,9 +62,16 @@ class Reporter:
             cannot_compare=error_percent is not None and self._create_scorer() is None,
         )
 
+    @property
+    def has_unscored_candidate(self) -> bool:
+        return self._comparison.is_unscored
+
+    def compare_versions(self) -> Comparison | None:
+        return None if self._host.is_busy() else self._comparison.compare_versions()
+
     def receive_reply(self, check_in: CheckIn, reply: Reply) -> None:
         self._sent_surge_counts = check_in.surge_counts or self._sent_surge_counts
-        self._comparison.follow_assignment(self._served_model.assignment)
+        self._comparison.receive_assignment(self._served_model.assignment)
         self._host.record_impact_group(reply.impact_group, check_in.impact_counts)
         # A gateway may store no errors from a verdict query, or from a check-in to be repeated.
         has_errors = (

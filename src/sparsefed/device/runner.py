@@ -48,6 +48,7 @@ from sparsefed.protocol.messages import (
     Reply,
     UpdateHeader,
 )
+from sparsefed.protocol.serving import Comparison
 from sparsefed.protocol.slack import compute_buffer_bytes, compute_segment_bytes
 
 _MAXIMUM_EXCHANGE_COUNT = 16
@@ -62,6 +63,7 @@ _PERMANENT_STATUSES = (HTTPStatus.UNAUTHORIZED, HTTPStatus.UPGRADE_REQUIRED, HTT
 # Bounds the contacts of a reboot loop that restores the whole disk, which no file can reveal.
 _MINIMUM_UPTIME_SECONDS = 60.0
 _RETRY_SECONDS = 60.0
+_MINIMUM_FIRST_COMPARISON_DAILY_BYTES = 20_000  # Its exchange then costs at most 3% of a day.
 _EXCHANGE_ERRORS = (
     OSError,
     DecodeError,
@@ -215,12 +217,30 @@ class Runner:
                 return
             else:
                 reply = self._upload_update()
+        if self._reporter.has_unscored_candidate:
+            self._send_first_comparison()
         if self._peers.needs_connection():
             self._transport.commit_bytes()
         else:
             self._transport.close()
         self._deadline = math.inf
         self._schedule.wait_for_regular_contact()
+
+    def _send_first_comparison(self) -> None:
+        """Spare a rollout the wait for the next contact, which repeats the report in any case."""
+        self._transport.commit_bytes()
+        if (
+            not self._privacy.is_restricted
+            and self._agent.updates.pending is None
+            and self.meter.get_share_bytes() >= _MINIMUM_FIRST_COMPARISON_DAILY_BYTES
+            and self._transport.is_connected()
+            and self._transport.can_afford_upload(CHECK_IN_WIRE_BYTES)
+            and (comparison := self._reporter.compare_versions())
+        ):
+            try:
+                self._send_check_in(comparison)
+            except _EXCHANGE_ERRORS as error:
+                self._handle_failure(error)
 
     def _train_assignment(self, reply: Reply) -> Generator[float, None, bool]:
         """Return False if the assignment could not start before its deadline, or be paid for."""
@@ -265,7 +285,8 @@ class Runner:
         count = bisect.bisect_left(counts, True, key=is_unaffordable)
         return dataclasses.replace(assignment, nonzero_count=count)
 
-    def _send_check_in(self) -> Reply:
+    def _send_check_in(self, comparison: Comparison | None = None) -> Reply:
+        """With `comparison`, report only that, and start no transfer."""
         self._transport.commit_bytes()
         tunnel_bytes = 0 if self._transport.is_connected() else self._transport.tunnel_bytes
         daily_bytes = self.meter.daily_bytes
@@ -275,7 +296,9 @@ class Runner:
             address_checksum=self._addresses.checksum,
             segment_bytes=compute_segment_bytes(daily_bytes),
         )
-        if not self._privacy.is_restricted:  # Even the time that they take follows the telemetry.
+        if comparison:
+            message = dataclasses.replace(message, comparison=comparison, is_comparison_only=True)
+        elif not self._privacy.is_restricted:  # Even the time that they take follows the telemetry.
             message = self._reporter.add_reports(message)
         message = self._peers.add_fields(message)
         if self._renewal is not None:

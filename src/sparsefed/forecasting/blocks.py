@@ -38,6 +38,7 @@ from sparsefed.forecasting.fitted_history import select_inputs
 from sparsefed.forecasting.forecast_inputs import ForecastInputs
 from sparsefed.forecasting.guard import GUARD_INTERVAL_ROW_COUNT, ErrorStatistics
 from sparsefed.forecasting.quantiles.branch import BranchInputs
+from sparsefed.forecasting.quantiles.burst_outcomes import BurstOutcomes
 from sparsefed.forecasting.quantiles.distribution import Distribution
 from sparsefed.forecasting.quantiles.small_changes import SmallChanges
 from sparsefed.forecasting.refit_rows import (
@@ -228,8 +229,12 @@ class Block:
         branch = (branches or self._gather_branch_inputs(rows, [self._scale]))[-1]
         bounds = limit_forecasts(np.array([[-np.inf], [np.inf]]), self._target, rows)
         bounds = self._limit_to_recorded_range(bounds).astype(np.float64)
-        small_changes = SmallChanges(self._target, rows, self._config.horizon_steps)
-        distribution = replace(branch.create_distribution(bounds), small_changes=small_changes)
+        origins = self._target, rows, self._config.horizon_steps
+        distribution = replace(
+            branch.create_distribution(bounds),
+            small_changes=SmallChanges(*origins),
+            burst_outcomes=BurstOutcomes(*origins),
+        )
         if inputs is None:
             return distribution
         # Only a due job raises the lowest forecast above 0.

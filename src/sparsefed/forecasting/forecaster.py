@@ -29,13 +29,13 @@ ReadOnlySlice = tuple[Floats | WeightStream, int]
 ERROR_RATIO_ROW_COUNT = 128
 
 
-class _Batches(NamedTuple):
+class TrainingBatches(NamedTuple):
     steps: Iterator[TrainingStep]
     surge: list[SurgeBatch]
     correction: CorrectionBatch | None
 
 
-class _RatioSamples(NamedTuple):
+class RatioSamples(NamedTuple):
     inputs: CandidateInputs
     targets: Floats
 
@@ -59,8 +59,8 @@ class Forecaster:
         self.history = FittedHistory(self._config, get_telemetry)
         self.get_whole_target = get_whole_target or self.history.get_target
         self._input_noise = 1.0
-        self._batches: _Batches | None = None
-        self._ratio_samples: _RatioSamples | None = None
+        self._batches: TrainingBatches | None = None
+        self._ratio_samples: RatioSamples | None = None
         self._last_norms: tuple[weakref.ref[Floats], Floats | None] | None = None
 
     def has_training_data(self) -> bool:
@@ -75,23 +75,32 @@ class Forecaster:
     def prepare_train_call(self, step_count: int, seed: int) -> None:
         """Draw the samples of the next `train`. The smallest tier has no room for a fit then."""
         self._batches = None
-        if (data := self.history.create_training_set()) is None:
-            return
-        correction = draw_correction_batch(data, self._input_noise, seed)
-        steps, series = draw_steps(data, step_count, self._input_noise, seed), data.series
-        del data
-        surge = []
-        if self._config.design.has_surge_network:
-            surge = draw_surge_batches(self.history.create_training_examples(series), seed)
-        self._batches = _Batches(steps, surge, correction)
+        self._batches = self.draw_batches(step_count, self._input_noise, seed)
 
     def prepare_error_ratio(self) -> None:
         """The same for the next `measure_error_ratio`."""
         self._ratio_samples = None
-        if data := self.history.create_training_set():
-            samples = np.flatnonzero(data.is_held_out)[-ERROR_RATIO_ROW_COUNT:]
-            inputs = CandidateInputs.from_series(data.series, data.rows[samples])
-            self._ratio_samples = _RatioSamples(inputs, data.targets[samples])
+        self._ratio_samples = self.gather_ratio_samples()
+
+    def draw_batches(
+        self, step_count: int, input_noise: float, seed: int
+    ) -> TrainingBatches | None:
+        if (data := self.history.create_training_set()) is None:
+            return None
+        correction = draw_correction_batch(data, input_noise, seed)
+        steps, series = draw_steps(data, step_count, input_noise, seed), data.series
+        del data
+        surge = []
+        if self._config.design.has_surge_network:
+            surge = draw_surge_batches(self.history.create_training_examples(series), seed)
+        return TrainingBatches(steps, surge, correction)
+
+    def gather_ratio_samples(self) -> RatioSamples | None:
+        if (data := self.history.create_training_set()) is None:
+            return None
+        samples = np.flatnonzero(data.is_held_out)[-ERROR_RATIO_ROW_COUNT:]
+        inputs = CandidateInputs.from_series(data.series, data.rows[samples])
+        return RatioSamples(inputs, data.targets[samples])
 
     def train(
         self,

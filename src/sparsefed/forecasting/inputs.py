@@ -87,7 +87,7 @@ def generate_conditions(signals: Signals, _: Floats, scales: Floats) -> Iterator
     yield signals.mask_long_term(others)
     anomalies = others - compute_rolling_means(others, 12)
     yield np.arcsinh(anomalies / (2 * signals.variability.change_deviations[1:]))
-    yield signals.mask_long_term(signals.usual_feature_changes)
+    yield signals.usual_feature_changes
     yield features.observed - np.float32(COLD_START_OFFSET * signals.is_cold)
 
 
@@ -106,13 +106,13 @@ def _generate_level_distances(signals: Signals, forecasts: Floats) -> Iterator[F
     yield from signals.patterns
     yield from signals.schedule_effects
     signals.release_patterns()
-    yield signals.mask_long_term(signals.compute_order_distances(72))
+    yield signals.create_zeros(3) if signals.is_cold else signals.compute_order_distances(72)
     yield signals.mask_long_term(seasonal_means - target)
     yield signals.mask_long_term(2 * compute_changes(seasonal_means[0], signals.horizon_steps))
     yield 2 * (forecasts - target)
     yield 2 * compute_rolling_means(errors, 12)
     yield signals.mask_long_term(4 * compute_rolling_means(errors, 72))
-    yield from map(signals.mask_long_term, _generate_reversions(signals))
+    yield from [signals.create_zeros(4)] if signals.is_cold else _generate_reversions(signals)
 
 
 def _generate_reversions(signals: Signals) -> Iterator[Floats]:

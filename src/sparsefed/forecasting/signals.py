@@ -95,6 +95,10 @@ class Signals:
         """Return `values`, which need days of history, or zeros in a cold start."""
         return np.zeros_like(values) if self.is_cold else values
 
+    def create_zeros(self, *shape: int) -> Floats:
+        """Return what replaces long-term signals in a cold start, without computing them."""
+        return np.zeros((*shape, *self.target.shape), np.float32)
+
     def release_patterns(self) -> None:
         """Free the largest cached groups, after their last use."""
         for name in ("patterns", "periodic_patterns", "schedule_effects"):
@@ -162,6 +166,8 @@ class Signals:
     @cached_property
     def periodic_patterns(self) -> list[Floats]:
         """What followed this minute and this time of day."""
+        if self.is_cold:
+            return [self.create_zeros(4)]
         horizon, hour, row_count = self.horizon_steps, self.rows_per_hour, self.row_count
         target = self._select_newest_days(_DAY_COUNT + 1)[0]
         anomalies = target - compute_rolling_means(target, 2 * hour)
@@ -173,7 +179,7 @@ class Signals:
             ),
             compute_periodic_means(hourly_changes, self.rows_per_day, _DAY_COUNT, hour, row_count),
         ]
-        return [self.mask_long_term(2 * values) for values in periodic]
+        return [2 * values for values in periodic]
 
     @cached_property
     def schedule_effects(self) -> list[Floats]:
@@ -183,6 +189,9 @@ class Signals:
         """
         horizon, hour, row_count = self.horizon_steps, self.rows_per_hour, self.row_count
         precursors, rises = self._compute_precursors()
+        rises = np.multiply(self.variability.volatility / 2, rises)
+        if self.is_cold:
+            return [self.create_zeros(), rises, np.zeros_like(precursors)]
         for part, moments in self._generate_moments(precursors):
             if self.phase_totals is not None:  # One hour of totals replaces all earlier rows.
                 moments[..., : self.first_index] = 0
@@ -198,11 +207,7 @@ class Signals:
         stop = self.all_changes.shape[-1]
         hour_counts = np.arange(stop - row_count, stop, dtype=np.float32) / hour + _PRIOR_HOUR_COUNT
         sums = compute_phase_sums(self.all_changes, hour, horizon)[..., -row_count:]
-        return [
-            self.mask_long_term(np.divide(5 * sums, hour_counts)),
-            np.multiply(self.variability.volatility / 2, rises),
-            self.mask_long_term(precursors),
-        ]
+        return [np.divide(5 * sums, hour_counts), rises, precursors]
 
     def sum_moments(self, stop: int) -> Floats:
         """Return the sums of `schedule_effects` before the row `stop`, by phase of the hour."""
@@ -215,6 +220,8 @@ class Signals:
     @cached_property
     def usual_feature_changes(self) -> Floats:
         """Each feature's mean change over the horizon, from this time on earlier days."""
+        if self.is_cold:
+            return np.zeros_like(self.features.columns[1:])
         horizon, day, row_count = self.horizon_steps, self.rows_per_day, self.row_count
         changes = compute_changes(self._select_newest_days(_DAY_COUNT + 1)[1:], horizon)
         changes *= 2 / math.sqrt(horizon) / self.variability.change_deviations[1:]

@@ -2,8 +2,9 @@
 
 import copy
 import io
+import math
 import re
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any, Self, TypeVar
 from urllib.parse import urlencode
@@ -168,7 +169,7 @@ class OperatorClient:
         timeout_seconds: float = _TIMEOUT_SECONDS,
     ) -> ResponseT:
         """Send `body` as JSON, unless it is None, and decode the JSON response."""
-        content = None if body is None else msgspec.json.encode(body)
+        content = None if body is None else msgspec.json.encode(body, enc_hook=_encode_scalar)
         response = self._send(method, path, content, timeout_seconds)
         return msgspec.json.decode(response, type=response_type)
 
@@ -203,6 +204,7 @@ class OperatorClient:
 
     def update_settings(self, **changes: object) -> Control:
         """Change fields of `Settings`, and return the settings and the plan now in force."""
+        _check_finite_values(changes)
         return self.request("PATCH", "/v1/settings", changes, Control)
 
     def rollback(self, version: int | str, force: bool = False) -> int:
@@ -219,7 +221,7 @@ class OperatorClient:
     def resolve_version(self, version: int | str) -> int:
         """Return the number of a version or of a tag's version."""
         is_tag = isinstance(version, str)
-        return resolve_version(self.get_rollouts().tags if is_tag else {}, version)
+        return resolve_version(self.get_rollouts().tags, version) if is_tag else int(version)
 
     def set_tag(self, name: str, version: int | str | None) -> RolloutStatus:
         """Retain `version` under `name`. None deletes the tag."""
@@ -242,6 +244,7 @@ class OperatorClient:
         step_seconds: float = DEFAULT_STEP_SECONDS,
     ) -> RolloutStatus:
         """`steps` are the percentages of the devices that use `version`. A shadow has only 0."""
+        _check_finite_values({"step_seconds": step_seconds})
         count = self.get_rollouts().started_count
         body = rollout_messages.StartRequest(version, count, tuple(steps), step_seconds)
         return self._change_rollouts("POST", rollout_messages.ROLLOUTS_PATH, body)
@@ -342,16 +345,15 @@ class OperatorClient:
         return next(self.get_devices([device_id]))
 
     def get_devices(self, device_ids: Iterable[str]) -> Iterator[DeviceStatus]:
-        for batch in _split_batches(list(device_ids)):
+        for batch in _split_batches(_list_strings("device_ids", device_ids, "IDs")):
             yield from self.request("POST", "/v1/devices/status", batch, list[DeviceStatus])
 
     def list_devices(
         self, site: str | None = None, states: Iterable[DeviceState] = ()
     ) -> Iterator[DeviceStatus]:
         """Yield the devices of `site` in one of `states` (default: all), ordered by number."""
-        query = urlencode(
-            {"site": [] if site is None else [site], "state": list(states)}, doseq=True
-        )
+        names = _list_strings("states", states, "names")
+        query = urlencode({"site": [] if site is None else [site], "state": names}, doseq=True)
         first_number: int | None = 0
         while first_number is not None:
             page = self.request(
@@ -378,14 +380,15 @@ class OperatorClient:
         """Return the manifest and the initial weights of the same model."""
         return self.read_in_one_epoch(lambda: (self.get_manifest(), self.get_initial_weights()))
 
-    def list_versions(self, first_version: int = 0) -> list[VersionRecord]:
+    def list_versions(self, first_version: int | str = 0) -> list[VersionRecord]:
         """Return the records from `first_version` on. Version 0 has none."""
-        path = f"/v1/versions/{first_version}"
+        path = f"/v1/versions/{self.resolve_version(first_version)}"
         return self.request("GET", path, None, list[VersionRecord], _LONG_TIMEOUT_SECONDS)
 
-    def download_lattice(self, version: int) -> NDArray[np.signedinteger[Any]]:
+    def download_lattice(self, version: int | str) -> NDArray[np.signedinteger[Any]]:
         """Return the lattice indices of `version` at full width."""
-        return np.asarray(np.load(io.BytesIO(self._download(f"/v1/lattice/{version}"))))
+        content = self._download(f"/v1/lattice/{self.resolve_version(version)}")
+        return np.asarray(np.load(io.BytesIO(content)))
 
     def list_staged_updates(self, only_readable: bool = False) -> list[StagedUpdateStatus]:
         path = "/v1/staged-updates" + "?readable" * only_readable
@@ -419,9 +422,7 @@ class OperatorClient:
         self, change_path: str, device_ids: Iterable[str], check_path: str = "/v1/devices/status"
     ) -> None:
         """Change all of `device_ids`, or none if one is unknown."""
-        if isinstance(device_ids, str):  # Each character would count as an ID.
-            raise InputError(f"device_ids must be a list of IDs, not the string {device_ids!r}")
-        batches = list(_split_batches(list(device_ids)))
+        batches = list(_split_batches(_list_strings("device_ids", device_ids, "IDs")))
         for path in (check_path, change_path):
             for batch in batches:
                 self.request("POST", path, batch, object, _LONG_TIMEOUT_SECONDS)
@@ -446,6 +447,26 @@ class OperatorClient:
 
     def _download(self, path: str) -> bytes:
         return self._send("GET", path, None, _LONG_TIMEOUT_SECONDS)
+
+
+def _encode_scalar(value: object) -> object:
+    """The cells of a NumPy array or a pandas table are not built-in values."""
+    if isinstance(value, np.generic):
+        return value.item()
+    raise InputError(f"a request cannot contain the {type(value).__name__} {value!r:.100}")
+
+
+def _check_finite_values(values: Mapping[str, object]) -> None:
+    """In JSON, NaN and infinity would become `null`, which resets a setting."""
+    for name, value in values.items():
+        if isinstance(value, float | np.floating) and not math.isfinite(value):
+            raise InputError(f"{name} must be a finite number, not {value}")
+
+
+def _list_strings(name: str, values: Iterable[str], noun: str) -> list[str]:
+    if isinstance(values, str):  # Each character would count as a value.
+        raise InputError(f"{name} must be a list of {noun}, not the string {values!r}")
+    return list(values)
 
 
 def _get_model_path(name: str) -> str:

@@ -6,6 +6,7 @@ import socket
 import ssl
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
 from http import HTTPStatus
 
 from sparsefed.errors import InputError
@@ -61,12 +62,13 @@ class FailoverConnection:
         token: TokenSource,
         retry_seconds: float,
     ) -> None:
-        self._tls_context = ssl.create_default_context(cadata=authority_certificate)
-        self._tls_context.minimum_version = ssl.TLSVersion.TLSv1_3
+        if isinstance(addresses, str) or not addresses:
+            raise InputError(f"addresses must be a list of HOST:PORT, not {addresses!r}")
+        self._tls_context = _create_tls_context(authority_certificate)
         self._connections: list[http.client.HTTPSConnection] = []
         self._add_addresses(addresses)
-        self._load_token = None if isinstance(token, str) else token
-        self._token = token if isinstance(token, str) else token()
+        self._load_token = token if callable(token) else None
+        self._token = token() if callable(token) else _parse_token(token)
         self._retry_seconds = retry_seconds
 
     def send(
@@ -130,10 +132,13 @@ class FailoverConnection:
 
     def _add_addresses(self, addresses: Iterable[str]) -> None:
         known = {(connection.host, connection.port) for connection in self._connections}
-        for address in addresses:
-            connection = http.client.HTTPSConnection(
-                address, timeout=_CONNECT_TIMEOUT_SECONDS, context=self._tls_context
-            )
+        for address in (url.removeprefix("https://").removesuffix("/") for url in addresses):
+            try:
+                connection = http.client.HTTPSConnection(
+                    address, timeout=_CONNECT_TIMEOUT_SECONDS, context=self._tls_context
+                )
+            except http.client.InvalidURL as error:
+                raise InputError(f"the address {address!r} is not HOST:PORT") from error
             if (connection.host, connection.port) not in known:
                 self._connections.append(connection)
 
@@ -173,3 +178,20 @@ class FailoverConnection:
         if response.status < HTTPStatus.INTERNAL_SERVER_ERROR:
             raise InputError(content.decode())
         raise ConnectionError(content.decode())
+
+
+def _create_tls_context(authority_certificate: str) -> ssl.SSLContext:
+    # With an empty `cadata`, `ssl.create_default_context` would trust the system's authorities.
+    if authority_certificate:
+        with suppress(TypeError, ssl.SSLError):
+            context = ssl.create_default_context(cadata=authority_certificate)
+            context.minimum_version = ssl.TLSVersion.TLSv1_3
+            return context
+    raise InputError("authority_certificate must be the text of the file operator_authority.pem")
+
+
+def _parse_token(token: object) -> str:
+    """The error of `http.client` for a line break would quote the token."""
+    if isinstance(token, str) and token.isascii() and token.strip().isprintable():
+        return token.strip()
+    raise InputError("token must be one line of ASCII text, such as that of operator.token")

@@ -197,6 +197,8 @@ class _EnrollmentResult(NamedTuple):
 
 
 def check_name(column: str, text: str) -> None:
+    if not isinstance(text, str):  # pandas reads an ID of digits as a number.
+        raise InputError(f"{column} must be a string, not the {type(text).__name__} {text!r:.100}")
     if not text.isprintable() or not 1 <= len(text.encode()) <= MAXIMUM_NAME_BYTES:
         raise InputError(
             f"{column} {text[: 2 * MAXIMUM_NAME_BYTES]!r} must be printable text of 1 to "
@@ -211,7 +213,7 @@ def check_inventory_row(row: InventoryRow) -> None:
     if is_pseudonym(row.device_id):
         raise InputError(f"device_id {row.device_id!r} has the form of an erased device's")
     if row.tier not in TIERS:
-        raise InputError(f"device {row.device_id!r}: tier {row.tier} is not one of {TIERS}")
+        raise InputError(f"device {row.device_id!r}: tier {row.tier!r} is not one of {TIERS}")
 
 
 def deduplicate_inventory(rows: Iterable[InventoryRow]) -> list[InventoryRow]:

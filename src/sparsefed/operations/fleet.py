@@ -33,6 +33,8 @@ _SCRAPE_REUSE_SECONDS_PER_DEVICE = 0.004
 # Storing the reports of a full sample blocks the event loop for about 0.2 s.
 _SAMPLE_STORE_SECONDS = 60.0
 _SCAN_WAIT_SECONDS = 3.0
+# After a scan that took longer, a request gets its totals at once, up to this age.
+_SLOW_SCAN_SECONDS, _MAXIMUM_SLOW_AGE_SECONDS = 2.0, 30.0
 _ID_WAIT_SECONDS = 1.0
 _GROWTH_CHECK_SECONDS = 15.0
 _QUALITY_INTERVAL_SECONDS = 300.0
@@ -53,7 +55,8 @@ class FleetMonitor:
         """Return a recent scan. During a slow one, return the previous one, if there is one."""
         if self._task is None or self._task.done():
             self._task = asyncio.create_task(self._refresh_scan(reuse_seconds_per_device))
-        await asyncio.wait([self._task], timeout=_SCAN_WAIT_SECONDS)
+        if not self._has_recent_slow_scan():
+            await asyncio.wait([self._task], timeout=_SCAN_WAIT_SECONDS)
         return self._scanner.latest
 
     async def get_summary(self, is_scrape: bool = False) -> FleetSummary | None:
@@ -99,6 +102,15 @@ class FleetMonitor:
             await prune_quality(self.context.model, version, scan.device_percents, revision)
         except MetadataUnavailableError as error:
             _logger.warning("fleet_scan_failed", error=str(error))
+
+    def _has_recent_slow_scan(self) -> bool:
+        scanner = self._scanner
+        return (
+            scanner.latest is not None
+            and scanner.latest.device_count >= COMPILED_DEVICE_COUNT
+            and scanner.end_time - scanner.start_time > _SLOW_SCAN_SECONDS
+            and time.monotonic() < scanner.start_time + _MAXIMUM_SLOW_AGE_SECONDS
+        )
 
     def _find_reusable_scan(self, reuse_seconds_per_device: float) -> FleetScan | None:
         scanner = self._scanner

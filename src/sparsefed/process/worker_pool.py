@@ -28,6 +28,9 @@ MapFunction = Callable[..., Iterable[Any]]
 class WorkerPool:
     """Each worker answers requests with its own copy of `handle_request`.
 
+    If that has a method `use_idle_time`, it is called after each response, with a function that
+    returns whether the next request has arrived.
+
     As a context manager, it kills the workers on exit. They also die with the creating thread.
     """
 
@@ -78,6 +81,12 @@ class WorkerPool:
                 responses[request_indices.pop(worker)] = response
         return responses
 
+    def map_calls(self, function: Callable[..., Any], *iterables: Iterable[Any]) -> list[Any]:
+        """A `MapFunction`. Each request is a `partial`, which the worker must call."""
+        return self.distribute_requests(
+            partial(function, *arguments) for arguments in zip(*iterables, strict=True)
+        )
+
     def _start_worker(self, handle_request: Callable[[Any], Any]) -> None:
         context = multiprocessing.get_context("spawn")
         connection, child_connection = context.Pipe()
@@ -124,9 +133,7 @@ def open_parallel_map(useful_worker_count: int) -> Iterator[MapFunction]:
         yield map
         return
     with WorkerPool(worker_count, "worker", operator.call) as pool:
-        yield lambda function, *iterables: pool.distribute_requests(
-            partial(function, *arguments) for arguments in zip(*iterables, strict=True)
-        )
+        yield pool.map_calls
 
 
 def _serve_requests(
@@ -135,6 +142,7 @@ def _serve_requests(
     exit_with_parent(parent_id)
     set_process_name(role)
     multiprocessing.current_process().daemon = False  # It may have workers, which die with it.
+    use_idle_time = getattr(handle_request, "use_idle_time", None)
     # A dying parent closes the pipe before the kernel kills this process.
     with suppress(EOFError, OSError):
         while True:
@@ -146,3 +154,5 @@ def _serve_requests(
             except Exception:
                 response = RuntimeError(f"one {role} process failed:\n{traceback.format_exc()}")
             connection.send(response)
+            if use_idle_time and not isinstance(response, Exception):
+                use_idle_time(connection.poll)

@@ -1,16 +1,27 @@
 """The bodies of `POST /`, the only request that a device makes. Integers are little-endian.
 
+A gateway offers TLS 1.3 with TLS_AES_128_GCM_SHA256, and no session tickets. After N certificate
+rotations, the server name `gN` selects the authority that the device trusts. A request needs a
+`Content-Length`, and an error response ends the connection.
+
 Request: protocol version (u8), kind (u8), device number (u32), enrollment ID (u32), message size
-(u16), signature (12 bytes), message, and for an upload the payload. The signature covers all but
-the payload, whose digest is in the message, so a gateway checks it before it reads the payload.
+(u16), signature (12 bytes), message, and for an upload the payload. The signature is the start of
+the HMAC-SHA256, under the device's secret, of all but the payload. The payload's digest is in the
+message, so a gateway checks the signature before it reads the payload.
+
+The kinds are 0 `CheckIn`, 1 `UpdateHeader`, 2 `SecretExchange`, 3 `FactoryEnrollment` and
+4 `FactoryProof`. The last three get only an `IssuedCredential`, the same one for the same nonce.
+Kind 2 is signed with the old secret, and kinds 3 and 4 with an empty one.
 
 Response with status 200: message size (u16), `Reply`, and the bytes of its parts. No other status
-carries a verdict: 400 malformed or digest mismatch, 401 unauthenticated, 409 the credential must be
-renewed, 413 too large, 426 `upgrade_required`, 503 overloaded or without quorum (`Retry-After`
-has the delay in seconds).
+carries a verdict: 400 malformed or digest mismatch, 401 unauthenticated, 404 not `POST /`, 409 the
+credential must be renewed, 410 no model has the ID, 413 too large, 426 `upgrade_required`, 500 an
+unexpected error (logged as `request_failed`), 503 overloaded, without quorum or waiting for a
+restore (`Retry-After` has the delay in seconds).
 
 While a gateway works on a request, it sends INTERIM_RESPONSE after FIRST_INTERIM_SECONDS, and again
 whenever the request's age has doubled. A device can thus tell a busy gateway from a failed one.
+The agent sends a large payload only after such a response, with `Expect: 100-continue`.
 """
 
 import hmac

@@ -195,6 +195,8 @@ class CheckIn:
     """Takes the role of `withheld_bytes` whenever `carried_bytes` applies. None: they are equal."""
     is_day_end_unknown: bool = False
     """Even if `day` has ended, `spent_bytes` limit the response until the reply has been read."""
+    is_comparison_only: bool = False
+    """It follows a finished contact, and starts no transfer."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -28,7 +28,11 @@ class ServingAssignment:
 
 @dataclass(frozen=True, slots=True)
 class Comparison:
-    """Both versions of an assignment on the same rows, which arrived after the assignment."""
+    """Both versions of an assignment on the same rows.
+
+    The errors are those of the new rows, which arrived after the reply before the assignment.
+    `row_count` and the other counts also include the scored rows of the day before those.
+    """
 
     version: int
     candidate_version: int
@@ -43,3 +47,6 @@ class Comparison:
     removed_false_alarms: int = 0
     error_level: int = USUAL_ERROR_LEVEL
     """Each level doubles the versions' mean squared error, relative to the device's usual one."""
+    day_error_percent: int | None = None
+    """`error_percent` on the day before the new rows. None if that has too few rows."""
+    day_error_level: int = USUAL_ERROR_LEVEL

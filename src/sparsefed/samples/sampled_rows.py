@@ -53,6 +53,7 @@ class SampledRows(RowSource):
         self._source, self._state = source, state or _State()
         self._averager = RowAverager(log.is_counter, self._state.averager)
         self._column_names: set[str] = set()
+        self._has_target = bool(log.list_rows()[1].any())
         times = log.list_times()
         self._newest_time = float(times[-1]) if len(times) else None
         self._is_merging = state is None and len(times) > 0 and source.has_past
@@ -100,7 +101,11 @@ class SampledRows(RowSource):
             batch = SampleBatch(uptimes, np.array(values, np.float64), *np.array(flags).T)
             means = self._averager.add_samples(batch, interval, _subtract_counters)
             finished = slice(int(not was_open), len(times) - state.is_row_open)
+            self._has_target = self._has_target or any(
+                self.log.columns[0] in sample.values for sample in accepted
+            )
             if times[finished]:
+                self._report_missing_target()
                 append = self.log.merge_rows if self._is_merging else self.log.append_rows
                 append(np.array(times[finished]), means[finished], interval)
                 self.has_rows = True
@@ -110,6 +115,13 @@ class SampledRows(RowSource):
         else:
             self.log.recovered_seconds, self._is_merging = 0, False
         return bool(samples)
+
+    def _report_missing_target(self) -> None:
+        """A source that has never had the target probably has another name for it."""
+        if not self._has_target and self._column_names:
+            names = ", ".join(sorted(self._column_names))
+            message = f"no sample has the target {self.log.columns[0]!r}, only {names:.200}"
+            self.faults.setdefault(FileFault.INVALID_ROWS, message)
 
     def _assign_row(self, sample: Sample, is_new_boot: bool) -> bool:
         """Make the row of `sample` the newest one. Return whether `sample` starts it."""

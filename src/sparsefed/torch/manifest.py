@@ -34,6 +34,8 @@ def create_manifest(
         example_inputs: One batch, or a tuple of arguments. By default, a single tensor is tried
             in the shapes that the first layer accepts.
     """
+    if not isinstance(module, nn.Module):
+        raise InputError(f"module must be an instance of torch.nn.Module, not {module!r:.100}")
     if any(map(nn.parameter.is_lazy, module.parameters())):
         raise InputError("module has a lazy layer without a shape; run it once first")
     if any(isinstance(layer, torch.jit.ScriptModule) for layer in module.modules()):

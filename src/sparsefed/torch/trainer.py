@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Callable, Iterable
-from functools import partial
 from typing import Any
 
 import numpy as np
@@ -83,10 +82,10 @@ class ModuleTrainer:
             group["lr"] *= learning_rate / _DEFAULT_LEARNING_RATE
         has_data = False
         for _ in range(step_count):
-            if not should_continue() or (batch := self._get_batch()) is None:
+            if not should_continue() or (batch := self._read_batch()) is None:
                 break
             optimizer.zero_grad()
-            loss = self._loss(_call_module(module, batch[0]), batch[1])
+            loss = self._compute_loss(module, batch)
             if not loss.isfinite():  # One missing value must not discard the other batches.
                 continue
             torch.autograd.backward(loss)
@@ -104,8 +103,8 @@ class ModuleTrainer:
 
     @torch.no_grad()
     def measure_loss(self, weights: NDArray[np.float32], shell_count: int) -> float | None:
-        call_module = partial(_call_module, self.load_module(weights, shell_count))
-        losses = [float(self._loss(call_module(inputs), y)) for inputs, y in self._list_batches()]
+        module = self.load_module(weights, shell_count)
+        losses = [float(self._compute_loss(module, batch)) for batch in self._list_batches()]
         finite_losses = list(filter(math.isfinite, losses))
         return sum(finite_losses) / len(finite_losses) if finite_losses else None
 
@@ -126,8 +125,23 @@ class ModuleTrainer:
             tensors[name].data.copy_(torch.tensor(values))
         return module
 
+    def _compute_loss(self, module: nn.Module, batch: Batch) -> torch.Tensor:
+        loss = self._loss(_call_module(module, batch[0]), batch[1])
+        if not isinstance(loss, torch.Tensor) or loss.numel() != 1:
+            raise InputError(f"loss must return a tensor with one value, not {loss!r:.100}")
+        return loss
+
+    def _read_batch(self) -> Batch | None:
+        """The first two rows of a single tensor would pass for the inputs and the targets."""
+        batch = self._get_batch()
+        if batch is not None and not (isinstance(batch, tuple | list) and len(batch) == 2):
+            raise InputError(
+                f"get_batch must return (inputs, targets) or None, not this {type(batch).__name__}"
+            )
+        return batch
+
     def _list_batches(self) -> list[Batch]:
-        return list(filter(None, (self._get_batch() for _ in range(_EVALUATION_BATCH_COUNT))))
+        return list(filter(None, (self._read_batch() for _ in range(_EVALUATION_BATCH_COUNT))))
 
 
 @torch.no_grad()

@@ -21,6 +21,7 @@ from sparsefed.coordinator.models.epochs import create_epoch
 from sparsefed.coordinator.models.keys import EPOCH_KEY, HEAD_KEY, SEGMENT_PREFIX
 from sparsefed.coordinator.models.records import Head, Segment
 from sparsefed.coordinator.models.segments import select_accepted
+from sparsefed.coordinator.rollouts.changes import start_rollout
 from sparsefed.coordinator.state import records
 from sparsefed.coordinator.state.schema import encode_control
 from sparsefed.coordinator.state.transactions import Transaction
@@ -129,6 +130,9 @@ class ThreadedCoordinator:
         control = replace(control, plan=replace(control.plan, daily_bytes=daily_bytes))
         puts = encode_control(control)
         self._run(self._context.metadata.transact({}, puts))
+
+    def start_shadow(self, version):
+        self._run(start_rollout(self._context, version, (0,), 3_600, 0))
 
     def _read_values(self):
         """Omit the clock, and the log, whose order is in revisions that cannot be restored."""

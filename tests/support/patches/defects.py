@@ -36,10 +36,13 @@ def omit_record_comparison():
 
 
 def acknowledge_before_write_quorum():
+    from sparsefed.coordinator.models.live_blobs import SEGMENT_KIND
     from sparsefed.storage.blobs import BlobPointer, Replica, create_blob_key
 
     @wrap_function("storage.replication", "ReplicatedBlobStore.write")
     async def write_one_copy(original, self, kind, version, data):
+        if kind != SEGMENT_KIND:  # A lost batch of the record log would stop the audit instead.
+            return await original(self, kind, version, data)
         key = create_blob_key(kind, version, data)
         replica = Replica(self._node_name, await self._local_node.write(key, data))
         return BlobPointer(key, len(data), (replica,), self._node_name)

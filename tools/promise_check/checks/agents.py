@@ -10,9 +10,21 @@ import numpy as np
 from sparsefed.campaign.recording.telemetry_file import MARKER
 from sparsefed.protocol.messages import CheckIn
 
-from ..history import AgentRequest, AgentResult
+from ..history import AgentRequest, AgentResult, Enrollment
 from .timeline import Timeline, decode_request
 
+_REPORT_FIELDS = (
+    "error_percent",
+    "regression_percent",
+    "faults",
+    "surge_counts",
+    "interval_seconds",
+    "comparison",
+    "cannot_compare",
+    "impact_counts",
+    "loss",
+    "can_train",
+)
 _HEAD_PATTERN = re.compile(rb"POST / HTTP/1\.1\r\nHost:s\r\nContent-Length:\d+\r\n\r\n")
 _MARKERS = [str(MARKER).encode(), struct.pack("<d", MARKER)]
 # Four given bytes occur by chance in about one of 4,000 megabytes of compressed payloads.
@@ -47,3 +59,19 @@ def check_privacy(timeline: Timeline) -> Iterator[str]:
                 yield f"{name} has the error percentages {percents}"
         if any(marker in request.body for marker in _MARKERS):
             yield f"{name} contains a telemetry value"
+
+
+def check_sharing(timeline: Timeline) -> Iterator[str]:
+    """P6: with sharing none, an agent sends no update or report, and no device is assigned."""
+    enrollments = [item for item in timeline.list_events(Enrollment) if item.shares_nothing]
+    numbers = {number for item in enrollments for number in item.sites}
+    for request in timeline.list_events(AgentRequest):
+        if request.device_number in numbers:
+            message = decode_request(request.body)[1]
+            if not isinstance(message, CheckIn) or message.pending or message.sequence:
+                yield f"agent {request.device_number} sent an update"
+            elif names := [name for name in _REPORT_FIELDS if getattr(message, name)]:
+                yield f"agent {request.device_number} sent {names}"
+    for exchange, reply in timeline.list_replies():
+        if exchange.device_number in numbers and reply.assignment:
+            yield f"device {exchange.device_number} got an assignment at {exchange.end:.1f}"

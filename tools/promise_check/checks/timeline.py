@@ -1,8 +1,9 @@
 """Decodes a history into requests, updates and versions."""
 
+import dataclasses
 import math
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from http import HTTPStatus
 from typing import Any, TypeVar
@@ -12,13 +13,14 @@ from numpy.typing import NDArray
 
 from sparsefed.compression.codec import add_payload
 from sparsefed.model.manifest import Manifest
+from sparsefed.operations.erasure import ERASURE_PATH
 from sparsefed.protocol import framing
 from sparsefed.protocol.binary import decode_record
-from sparsefed.protocol.messages import CheckIn, Reply, UpdateHeader, Verdict
+from sparsefed.protocol.messages import DEFAULT_MODEL_ID, CheckIn, Reply, UpdateHeader, Verdict
 
 from ..gateways import decode_response
-from ..history import AnyEvent, Exchange, Model, Observation, Operation
-from ..operator_session import SETTINGS_PATH
+from ..history import AgentRequest, AnyEvent, Enrollment, Exchange, Model, Observation, Operation
+from ..operator_session import REVOKE_PATH, SETTINGS_PATH
 
 EventT = TypeVar("EventT")
 
@@ -60,9 +62,21 @@ def decode_request(body: bytes) -> tuple[int, CheckIn | UpdateHeader, bytes]:
     return prefix.device_number, decode_record(message_type, body[start:stop]), body[stop:]
 
 
+def _concerns_model(event: AnyEvent, model_id: int) -> bool:
+    if isinstance(event, Exchange | AgentRequest):
+        body = event.request if isinstance(event, Exchange) else event.body
+        return decode_request(body)[1].model_id == model_id
+    if isinstance(event, Operation) and event.path in (REVOKE_PATH, ERASURE_PATH):
+        return True
+    return isinstance(event, Enrollment) or event.model_id == model_id
+
+
 class Timeline:
-    def __init__(self, events: Iterable[AnyEvent]) -> None:
-        self._events = list(events)
+    """The events of one model, with the enrollments, revocations and budgets that all share."""
+
+    def __init__(self, events: Sequence[AnyEvent], model_id: int = DEFAULT_MODEL_ID) -> None:
+        self.model_id = model_id
+        self._events = [event for event in events if _concerns_model(event, model_id)]
         self.manifest = Manifest.from_json(self.list_events(Model)[0].manifest_text)
         self.requests: list[Request] = []
         """In the order of their ends."""
@@ -84,7 +98,9 @@ class Timeline:
                 self.records[version] = record
                 self.lattices[version] = np.frombuffer(observation.lattices[version], np.int8)
                 self.publication_times[version] = observation.end
-        self._changes = [item for item in self.list_events(Operation) if item.path == SETTINGS_PATH]
+        self._changes = [
+            item for item in events if isinstance(item, Operation) and item.path == SETTINGS_PATH
+        ]
 
     def list_events(self, event_type: type[EventT]) -> list[EventT]:
         return [event for event in self._events if isinstance(event, event_type)]
@@ -93,7 +109,10 @@ class Timeline:
         return [(request, request.reply) for request in self.requests if request.reply]
 
     def list_changes(self, setting: str) -> list[Operation]:
-        return [change for change in self._changes if setting in change.body]
+        model_id = DEFAULT_MODEL_ID if setting == "daily_bytes" else self.model_id
+        return [
+            item for item in self._changes if setting in item.body and item.model_id == model_id
+        ]
 
     def list_possible_values(self, setting: str, start: float, end: float) -> list[Any]:
         """Return each value that `setting` may have had between `start` and `end`."""
@@ -122,8 +141,9 @@ class Timeline:
         header = message.pending if isinstance(message, CheckIn) else message
         if header is None:
             return
+        header = dataclasses.replace(header, model_id=self.model_id)
         update = self.updates.setdefault((number, header), Update(number, header))
-        if header is message and not exchange.is_cut:
+        if isinstance(message, UpdateHeader) and not exchange.is_cut:
             update.payload = payload
             update.first_start = min(update.first_start, exchange.start)
         if reply and reply.verdict is not None:

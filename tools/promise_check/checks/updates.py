@@ -100,7 +100,9 @@ def check_weights(timeline: Timeline) -> Iterator[str]:
         means = timeline.sum_payloads(updates) / np.maximum(counts, _MINIMUM_DIVISOR)
         master += record["recipe"]["server_rate"] * means / _FIXED_POINT_SCALE / steps
         master = master.clip(-manifest.index_limit, manifest.index_limit)
-        if (error := np.abs(master - timeline.lattices[version]).max()) > _WEIGHT_TOLERANCE:
+        # A shell with too few updates moves in a later version.
+        errors = np.abs(master - timeline.lattices[version])[counts >= _get_minimum_count(timeline)]
+        if (error := errors.max(initial=0)) > _WEIGHT_TOLERANCE:
             yield f"a weight of version {version} is {error:.2f} steps from its expected value"
 
 
@@ -124,6 +126,22 @@ def check_quorums(timeline: Timeline) -> Iterator[str]:
         quorum = min(timeline.list_possible_values("quorum", start, end))
         if len(updates) < quorum and not any(a <= end and b >= start for a, b in consents):
             yield f"version {version} has {len(updates)} updates, below the quorum of {quorum}"
+
+
+def check_minimum_counts(timeline: Timeline) -> Iterator[str]:
+    """P6: no version changes a shell that fewer updates than the minimum cover."""
+    minimum_count, bounds = _get_minimum_count(timeline), timeline.manifest.shell_bounds
+    for version in timeline.records:
+        counts = _count_by_shell(timeline, timeline.acknowledged_updates[version - 1])
+        is_changed = timeline.lattices[version] != timeline.lattices[version - 1]
+        for shell, (start, stop) in enumerate(pairwise(bounds)):
+            if counts[shell] < minimum_count and (shell == 0 or is_changed[start:stop].any()):
+                yield f"version {version} has changed shell {shell} with {counts[shell]} updates"
+
+
+def _get_minimum_count(timeline: Timeline) -> int:
+    changes = timeline.list_changes("minimum_update_count")
+    return changes[0].body["minimum_update_count"] if changes else 0
 
 
 def _count_by_shell(timeline: Timeline, updates: list[Update]) -> list[int]:

@@ -38,18 +38,22 @@ def check_version_order(timeline: Timeline) -> Iterator[str]:
 
 
 def check_catch_up(timeline: Timeline) -> Iterator[str]:
-    """P4: parts lead forward from what a device holds, and a stale device gets them or a reason."""
+    """P4: parts lead forward or to an assigned version; a stale device gets them or a reason."""
     for request, reply in timeline.list_replies():
         if not isinstance(request.message, CheckIn):
             continue
         name = f"device {request.device_number} at {request.end:.1f}"
         versions = [shell.version for shell in request.message.shells]
+        serving = reply.serving
+        assigned_versions = (serving.version, serving.candidate_version) if serving else ()
         for part in reply.parts:
             held_version = versions[part.shell]
-            if part.from_version not in (0, held_version) or part.to_version <= held_version:
+            is_forward = part.from_version in (0, held_version) and part.to_version > held_version
+            is_copy = part.from_version == held_version and part.to_version in assigned_versions
+            if not (is_forward or is_copy):
                 yield f"{name} holds version {held_version} and got {part}"
             if part.offset + part.length == part.size:
-                versions[part.shell] = part.to_version
+                versions[part.shell] = max(part.to_version, held_version)
         shell_count = reply.assignment.shell_count if reply.assignment else 0
         if any(version != reply.head_version for version in versions[:shell_count]):
             yield f"{name} must train version {reply.head_version} but holds {versions}"
@@ -115,6 +119,20 @@ def check_rollbacks(timeline: Timeline) -> Iterator[str]:
     for version, target_version in published:
         if not np.array_equal(timeline.lattices[version], timeline.lattices[target_version]):
             yield f"version {version} does not have the weights of version {target_version}"
+
+
+def check_undone_versions(timeline: Timeline) -> Iterator[str]:
+    """P4: after a rollback, no download or assignment leads to a version that it has undone."""
+    for item in timeline.list_events(Operation):
+        if item.path != ROLLBACK_PATH or not item.is_accepted:
+            continue
+        undone_versions = set(range(item.body["target_version"] + 1, item.result))
+        for request, reply in timeline.list_replies():
+            versions: set[int | None] = {part.to_version for part in reply.parts}
+            if reply.serving:
+                versions |= {reply.serving.version, reply.serving.candidate_version}
+            if request.start > item.end and (found := versions & undone_versions):
+                yield f"device {request.device_number} got {found} at {request.end:.1f}"
 
 
 def _is_exact_difference(timeline: Timeline, part: Part, payload: bytes) -> bool:

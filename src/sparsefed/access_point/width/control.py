@@ -31,6 +31,7 @@ class WidthControl:
         self.policy, self._hook, self._get_uptime = policy, hook, get_uptime
         self._decision = WidthDecision(policy, get_uptime())
         self._last_origin, self._is_starting = "", True
+        self._is_replaying = False  # Whether the backlog is of old rows from before the start.
         self._current_uptime: float | None = None  # Of the last poll without a backlog.
 
     def set_widening(self, widening: Widening) -> None:
@@ -67,6 +68,8 @@ class WidthControl:
             warned_steps = horizon_steps if origin in warned_origins else None
             record_warnings(self._decision, uptime, interval, loads, capacity, warned_steps)
             widths[origin] = self._decision.get_width(uptime)
+        is_past = self._is_starting and feed.has_backlog and feed.row_source.has_past
+        self._is_replaying = is_past and _has_old_rows(telemetry)
         if not feed.has_backlog:  # The newest sample follows every finished row.
             self._decision.record_load(uptime, feed.row_source.pop_present_load(), interval)
             # The rows that a source has at the start can be of any age.
@@ -85,7 +88,10 @@ class WidthControl:
             return None
         # The widths of past rows must not reach the link, unless the backlog never ends.
         is_current = not has_backlog or uptime > self._current_uptime + _MAXIMUM_BACKLOG_SECONDS
-        if is_current and (width := self._decision.get_width(uptime)):
+        width = (
+            self.policy.default_width if self._is_replaying else self._decision.get_width(uptime)
+        )
+        if is_current and width:
             self._hook.poll(width)
         return self._hook.error
 

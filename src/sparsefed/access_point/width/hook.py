@@ -6,6 +6,7 @@ request counts, so a slow program skips widths. After a failed call the link's w
 The call is repeated after each of `_RETRY_DELAYS_SECONDS`, and then only for another width.
 """
 
+import errno
 import logging
 import os
 import signal
@@ -20,6 +21,7 @@ DEFAULT_TIMEOUT_SECONDS = 10.0
 _RETRY_DELAYS_SECONDS = (1.0, 4.0, 16.0)
 _FINAL_WAIT_SECONDS = 1.0
 _WAIT_STEP_SECONDS = 0.02
+_SCRIPT_HINT = ". A script needs a first line such as #!/bin/sh, and no Windows line endings"
 # Standard input can be the samples, and standard output has only forecasts.
 _FILE_ACTIONS = ((os.POSIX_SPAWN_OPEN, 0, os.devnull, os.O_RDONLY, 0), (os.POSIX_SPAWN_DUP2, 2, 1))
 
@@ -82,7 +84,9 @@ class HookRunner:
                 setsigdef=(signal.SIGPIPE, signal.SIGXFSZ),  # Python ignores these.
             )
         except OSError as error:
-            self._record_failure(f"cannot be started: {error.strerror}")
+            # A missing interpreter gives the same error as a missing program.
+            hint = _SCRIPT_HINT if error.errno in (errno.ENOENT, errno.ENOEXEC) else ""
+            self._record_failure(f"cannot be started: {error.strerror}{hint}")
 
     def _finish_call(self, process_id: int, wait_seconds: float) -> None:
         self._process_id = None

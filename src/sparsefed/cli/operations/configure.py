@@ -111,7 +111,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         return 0
     with connect_operator(arguments) as client:
         state = client.update_settings(**changes) if changes else client.get_status()
-        change_pin(client, arguments)
+        change_pin(client, arguments, bool(changes))
         rollouts = client.set_gate(arguments.gate) if arguments.gate else client.get_rollouts()
     for name, (parse_number, _) in SETTING_OPTIONS.items():
         if name == "minimum_update_count" and state.settings.minimum_update_count is None:

@@ -6,11 +6,10 @@ import tempfile
 from pathlib import Path
 
 from sparsefed.cluster.node.runtime import Node
-from sparsefed.coordinator.devices.log_format import BATCH_KIND, TABLE_KIND
 from sparsefed.coordinator.models.keys import HEAD_KEY
+from sparsefed.coordinator.models.live_blobs import VERSIONED_KINDS
 from sparsefed.coordinator.models.records import Head
-from sparsefed.coordinator.models.store import ADDED_BLOB_PREFIX
-from sparsefed.coordinator.state.records import CHANGE_KIND, decode_value
+from sparsefed.coordinator.state.records import decode_value
 from sparsefed.errors import InputError
 from sparsefed.storage.blob_directory import BlobDirectory
 from sparsefed.storage.blobs import get_blob_version
@@ -80,8 +79,7 @@ def _compare_head_with_blobs(node: Node) -> None:
         head_version = decode_value(Head, head_value).version
     except ValueError as error:
         raise CorruptMetadataError(f"{path} is corrupt ({error})") from error
-    other_prefixes = f"{BATCH_KIND}/", f"{TABLE_KIND}/", f"{CHANGE_KIND}/", ADDED_BLOB_PREFIX
-    model_keys = (key for key in blob_keys if not key.startswith(other_prefixes))
+    model_keys = (key for key in blob_keys if key.partition("/")[0] in VERSIONED_KINDS)
     # A version's blobs are written before the transaction that publishes it.
     if (blob_version := max(map(get_blob_version, model_keys), default=0)) > head_version + 1:
         raise CorruptMetadataError(

@@ -120,10 +120,16 @@ class ShardBarrier:
 
 
 class SimulatedClockDriver:
+    """It announces a window only once the leader has taken its steps at the window's start.
+
+    A new budget day can change the plan, which the first check-ins would otherwise race with.
+    """
+
     def __init__(self, context: CoordinatorContext) -> None:
         self.barrier = ShardBarrier()
         self._context = context
         self._finished_window: Window | None = None
+        self._unannounced_window: Window | None = None
 
     async def synchronize_clock(self) -> None:
         await asyncio.Event().wait()  # Only finished windows move this clock.
@@ -131,8 +137,11 @@ class SimulatedClockDriver:
     def get_round_time(self, view: ClusterView) -> RoundTime | None:
         window = view.clock.window
         self.barrier.completed.clear()
-        self.barrier.set_window(window)
-        self._finished_window = window if self.barrier.is_finished() else None
+        self._finished_window = None
+        if window is None or window != self._unannounced_window:
+            self._unannounced_window = None
+            self.barrier.set_window(window)
+            self._finished_window = window if self.barrier.is_finished() else None
         if self._finished_window is not None:
             return RoundTime(self._finished_window.end)
         if window is None or (window.index < 0 and not view.head.sealed):
@@ -150,7 +159,11 @@ class SimulatedClockDriver:
                 end = middle
             clock = create_next_clock(view.clock, window, end, options.wall_clock_errors)
             if await write_clock(self._context, view, clock):
-                self.barrier.set_window(clock.window)
+                self._unannounced_window = clock.window
+                return
+        elif self._unannounced_window is not None:
+            self.barrier.set_window(self._unannounced_window)
+            self._unannounced_window = None
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(poll_seconds):
                 await self.barrier.completed.wait()
@@ -159,4 +172,5 @@ class SimulatedClockDriver:
         return []
 
     def stop_driving(self) -> None:
+        self._unannounced_window = None
         self.barrier.set_window(None)

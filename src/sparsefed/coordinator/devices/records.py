@@ -185,6 +185,8 @@ class ServingReport(Record, frozen=True, gc=False):
     """Net of the removed ones, like `added_false_alarms`."""
     added_false_alarms: int = 0
     error_level: int = USUAL_ERROR_LEVEL
+    day_error_percent: int | None = None
+    day_error_level: int = USUAL_ERROR_LEVEL
 
 
 class SurgeReport(Record, frozen=True, gc=False):

@@ -137,8 +137,10 @@ class Admission:
         self._has_simulated_clock = False
         self._publication = PublicationWait(context)
         self.pacer = Pacer()
-        self._reads = Batcher(self._decide_batch, _READ_BATCH_SIZE, self.pacer.choose_delay)
         self._writes = Batcher(self._commit_batch, _WRITE_BATCH_SIZE, self._get_commit_delay)
+        self._reads = Batcher(
+            self._decide_batch, _READ_BATCH_SIZE, self.pacer.choose_delay, self._writes
+        )
         self._tasks: set[asyncio.Task[None]] = set()
 
     def submit_request(

@@ -178,6 +178,12 @@ async def _decide_reply(
     held_versions: tuple[int, ...],
     read_difference: DifferenceReader,
 ) -> Decision:
+    if check_in.is_comparison_only:
+        rollouts = context.view.rollouts
+        report = update_serving_report(record.progress.serving_report, check_in, rollouts)
+        record = record.replace_progress(serving_report=report)
+        # P4: a device that is behind the head gets a catch-up or a reason.
+        return Decision(context.create_reply(record, reason=Reason.NOT_SELECTED), record)
     if check_in.pending is None:
         is_superseded = check_in.sequence < record.progress.receipt.sequence
         verdict = Verdict.SUPERSEDED if is_superseded else None

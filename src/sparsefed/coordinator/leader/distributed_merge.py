@@ -40,6 +40,8 @@ class DistributedMerge:
         self._addition: asyncio.Task[None] | None = None
         self._segment_count, self._arrival_time = 0, 0.0
         self._failed_peers: set[str] = set()
+        self._small_share_peers: set[str] = set()
+        """Those whose segments of the last version were smaller than a partial sum."""
         self._requested_shares: dict[str, Segments] = {}
         self._requests: dict[str, asyncio.Task[BlobData | None]] = {}
 
@@ -51,13 +53,13 @@ class DistributedMerge:
         own_share, shares = self._assign_segments(segments)
         for name, share in shares.items():
             new_keys = share.keys() - self._requested_shares.get(name, {}).keys()
-            if self._merge.is_batch_full(count_bytes({key: share[key] for key in new_keys})):
+            if self._merge.is_batch_full({key: share[key] for key in new_keys}):
                 self._start_early_request(name, share)
         for name in self._failed_peers:
             self._start_early_request(name, {})  # Only a probe.
         if self._addition is None or self._addition.done():
             await self._prepare_sum(segments)
-            if is_idle or self._merge.is_batch_full(count_bytes(own_share)):
+            if is_idle or self._merge.is_batch_full(own_share):
                 addition = self._merge.add_segments(self._context.blobs, own_share)
                 self._addition = asyncio.create_task(addition)
                 self._addition.add_done_callback(discard_outcome)
@@ -65,6 +67,11 @@ class DistributedMerge:
     async def compute_sum(self, segments: Segments) -> Merge:
         """Return the sum of exactly `segments`. It is valid until the next call of a method."""
         own_share, shares = self._assign_segments(segments)
+        self._small_share_peers = {
+            name
+            for name, share in self._group_by_peer(segments).items()
+            if name is not None and count_bytes(share) < self._minimum_share_bytes
+        }
         fetches = {}
         for name, share in shares.items():
             if count_bytes(share) >= self._minimum_share_bytes:
@@ -95,16 +102,28 @@ class DistributedMerge:
 
     def _assign_segments(self, segments: Segments) -> tuple[Segments, dict[str, Segments]]:
         """Split the segments that the sum lacks into this node's share and each peer's."""
+        own_share: Segments = {}
+        shares: dict[str, Segments] = {}
+        for name, share in self._group_by_peer(segments).items():
+            # A share that will probably stay small would otherwise be fetched after the seal.
+            is_small = (
+                name in self._small_share_peers and count_bytes(share) < self._minimum_share_bytes
+            )
+            if name is None or name in self._failed_peers or is_small:
+                own_share |= self._merge.select_missing(share)
+            elif missing := self._merge.select_missing(share):
+                shares[name] = missing
+        return own_share, shares
+
+    def _group_by_peer(self, segments: Segments) -> dict[str | None, Segments]:
+        """The key is None for the segments that no peer can add up."""
         peers = self._context.merge_peers
         writers = {segment.blob.writer_name for segment in segments.values()}
         peer_names = {writer: peers.select_peer(writer) for writer in writers} if peers else {}
-        own_share: Segments = {}
-        shares: dict[str, Segments] = defaultdict(dict)
-        for key, segment in self._merge.select_missing(segments).items():
-            name = peer_names.get(segment.blob.writer_name)
-            share = own_share if name is None or name in self._failed_peers else shares[name]
-            share[key] = segment
-        return own_share, shares
+        shares: dict[str | None, Segments] = defaultdict(dict)
+        for key, segment in segments.items():
+            shares[peer_names.get(segment.blob.writer_name)][key] = segment
+        return shares
 
     def _start_early_request(self, name: str, share: Segments) -> None:
         if name not in self._requests or self._requests[name].done():

@@ -15,7 +15,7 @@ from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.messages import compute_digest
 from sparsefed.storage.blobs import BlobData, BlobStore, BlobUnavailableError
 
-# Each call of the kernel passes over the whole sum, which only enough payload repays.
+# Each call of the kernel passes over the updates' shells, which only enough payload repays.
 _PASS_BYTES_PER_PARAMETER = 1.0
 # Bounds the payloads of one call of the kernel. The next group is read meanwhile.
 _GROUP_BYTES = 24 << 20
@@ -48,9 +48,11 @@ class Merge:
     def select_missing(self, segments: Segments) -> Segments:
         return {key: segment for key, segment in segments.items() if key not in self.segments}
 
-    def is_batch_full(self, byte_count: int) -> bool:
-        """Return whether `byte_count` bytes of segments should be added before more arrive."""
-        return byte_count >= _PASS_BYTES_PER_PARAMETER * len(self.sums)
+    def is_batch_full(self, segments: Segments) -> bool:
+        """Return whether `segments` should be added before more arrive."""
+        counts = (update.shell_count for item in segments.values() for update in item.updates)
+        parameter_count = self._shell_bounds[max(counts, default=1)]
+        return count_bytes(segments) >= _PASS_BYTES_PER_PARAMETER * parameter_count
 
     async def add_segments(self, blobs: BlobStore, segments: Segments) -> None:
         """Add the segments that are not yet in the sum. A failed read leaves the sum consistent."""

@@ -27,6 +27,9 @@ CHECKPOINT_KIND = "checkpoint"
 PREVIOUS_CHECKPOINT_KIND = "previous_checkpoint"
 SAVED_KIND = "saved"
 INITIAL_WEIGHTS_KIND = "initial_weights"
+ARCHIVE_KIND = "archive"
+VERSIONED_KINDS = SEGMENT_KIND, MOVES_KIND, SNAPSHOT_KIND, CHECKPOINT_KIND, PREVIOUS_CHECKPOINT_KIND
+"""The number in their keys is a version of the model. Other kinds have their own serials."""
 
 
 def compute_watermarks(values: Mapping[str, bytes]) -> dict[str, int]:
@@ -53,7 +56,7 @@ def qualify_watermarks(model_id: int, watermarks: Mapping[str, int]) -> dict[str
 
 def get_final_watermarks(model_id: int) -> dict[str, int]:
     """Return those of a removed model, which needs no blob."""
-    kinds = [*compute_watermarks({}), INITIAL_WEIGHTS_KIND]
+    kinds = [*compute_watermarks({}), INITIAL_WEIGHTS_KIND, ARCHIVE_KIND]
     return qualify_watermarks(model_id, dict.fromkeys(kinds, sys.maxsize))
 
 
@@ -80,5 +83,7 @@ async def list_live_blobs(model: ModelStore) -> tuple[dict[str, int], list[BlobP
     head = decode_value(Head, values[HEAD_KEY]) if HEAD_KEY in values else Head()
     if settings is None:  # A restore writes the head before the blobs.
         values.pop(HEAD_KEY, None)
+    elif HEAD_KEY not in values:  # The model was removed after the scan, with its watermarks.
+        values = {}
     pointers = list_required_blobs(values, watermarks)
     return await apply_holds(model, watermarks, head.version), pointers

@@ -49,7 +49,6 @@ from sparsefed.storage.metadata import (
 VERSION_PAGE_SIZE = 1024
 """The records of one range read, and of one archive. The stored archives depend on it."""
 
-ADDED_BLOB_PREFIX = keys.ADDED_MODEL_NAMESPACE.replace("/", "_")
 _QUALITY_TRANSACTION_BYTES = 1 << 20
 
 

@@ -18,13 +18,13 @@ from sparsefed.coordinator.models.keys import (
     get_quality_key,
     get_version_key,
 )
+from sparsefed.coordinator.models.live_blobs import ARCHIVE_KIND
 from sparsefed.coordinator.models.records import VersionArchive, VersionRecord
 from sparsefed.coordinator.models.store import VERSION_PAGE_SIZE, ModelStore
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import decode_value, encode_value
 from sparsefed.storage.metadata import scan_prefix
 
-_BLOB_KIND = "archive"
 _BLOB_FORMAT_VERSION = b"\x01"
 
 
@@ -41,7 +41,7 @@ async def archive_versions(context: CoordinatorContext, oldest_version: int) -> 
         stop_key = prefix + get_version_key(page_start + VERSION_PAGE_SIZE)
         values = msgspec.msgpack.encode([entry.value for entry in entries if entry.key < stop_key])
         data = _BLOB_FORMAT_VERSION + await asyncio.to_thread(zlib.compress, values)
-        blob = await context.write_blob(_BLOB_KIND, page_start, data)
+        blob = await context.write_blob(ARCHIVE_KIND, page_start, data)
         key = prefix + get_archive_key(page_start)
         if not await metadata.transact(
             {key: 0} | blob.get_comparisons(),

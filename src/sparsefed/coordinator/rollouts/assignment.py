@@ -86,6 +86,7 @@ def update_serving_report(
         and comparison.candidate_version == rollout.candidate_version
         and comparison.row_count >= MINIMUM_COMPARED_ROW_COUNT
     ):
+        day_percent = comparison.day_error_percent
         return ServingReport(
             version,
             rollout.number,
@@ -94,6 +95,8 @@ def update_serving_report(
             comparison.added_congested_rows - comparison.removed_congested_rows,
             comparison.added_false_alarms - comparison.removed_false_alarms,
             min(comparison.error_level, MAXIMUM_ERROR_LEVEL),
+            None if day_percent is None else min(day_percent, MAXIMUM_ERROR_PERCENT),
+            min(comparison.day_error_level, MAXIMUM_ERROR_LEVEL),
         )
     is_current = report is not None and report.rollout_number == rollout.number
     return replace(report, version=version) if report and is_current else ServingReport(version)

@@ -16,6 +16,7 @@ from sparsefed.coordinator.rollouts.evidence import (
     describe_estimate,
     describe_harm,
     evaluate_pairs,
+    has_quorum,
 )
 from sparsefed.coordinator.rollouts.records import FinishedRollout, Outcome, Rollout, Rollouts
 from sparsefed.coordinator.state.view import ClusterView
@@ -29,12 +30,11 @@ OPERATOR_TIMEOUT_SECONDS = 7.0 * SECONDS_PER_DAY
 
 # No device uses an automatic candidate before its promotion.
 _AUTOMATIC_STEPS = 0.0, 100.0
-# A head that recovers from a harm can seem equal for hours. This spans some busy ones.
-_STEP_SECONDS_AFTER_ABORT = 16.0 * SECONDS_PER_HOUR
 _LOOKS_PER_STEP = 8
 _MAXIMUM_LOOK_SECONDS = 900.0
 # Each candidate costs a device one split download and one copy on flash.
-_MINIMUM_CANDIDATE_SECONDS, _MINIMUM_CANDIDATE_PERIODS = 4.0 * SECONDS_PER_HOUR, 1.5
+_MINIMUM_CANDIDATE_SECONDS = 4.0 * SECONDS_PER_HOUR
+_LARGE_FLEET_CANDIDATE_PERIODS = 1.5  # With download-only contacts, a split costs the most.
 _TIMEOUT_STEPS, _TIMEOUT_PERIODS = 6, 3  # 12 hours outlast a night.
 _MAXIMUM_PERIOD_SECONDS = 8.0 * SECONDS_PER_HOUR
 _INITIAL_SECONDS = 0.1 * SECONDS_PER_DAY  # In place of the fast pace, if the pace is fixed.
@@ -114,9 +114,7 @@ def decide_rollouts(view: ClusterView, sample: Sequence[DeviceRecord]) -> Rollou
         last.rollout.candidate_version if last and is_aborted else None,
     ):
         return replace(record, due_time=time + _CHECK_SECONDS)
-    seconds = _STEP_SECONDS_AFTER_ABORT if is_aborted else DEFAULT_STEP_SECONDS
-    versions = record.serving_version, view.head.version
-    rollout = create_rollout(view, *versions, _AUTOMATIC_STEPS, seconds)
+    rollout = create_rollout(view, record.serving_version, view.head.version, _AUTOMATIC_STEPS)
     return transitions.start_rollout(record, replace(rollout, is_automatic=True))
 
 
@@ -146,8 +144,8 @@ def end_rollout(view: ClusterView, record: Rollouts, finished: FinishedRollout) 
     if rollout.is_automatic:
         due_time = rollout.start_time + _get_candidate_seconds(view)
         is_held = finished.is_by_operator and not is_promoted
-    else:
-        due_time, is_held = view.time, is_promoted
+    else:  # An abort keeps the hold of an earlier promotion.
+        due_time, is_held = max(view.time, record.due_time), is_promoted
     if is_held:
         due_time = view.time + _HOLD_SECONDS
     return transitions.finish_rollout(record, finished, due_time)
@@ -160,13 +158,15 @@ def _decide_step(view: ClusterView, rollout: Rollout, sample: Sequence[DeviceRec
     def finish(outcome: Outcome, cause: str) -> Rollouts:
         return end_rollout(view, record, FinishedRollout(rollout, outcome, cause, view.time))
 
-    if cause := describe_harm(evidence):
-        return finish(Outcome.ABORTED, cause)
     report_seconds = _TIMEOUT_PERIODS * _get_period_seconds(view) + _get_row_seconds(view)
     step_seconds = _TIMEOUT_STEPS * min(rollout.step_seconds, DEFAULT_STEP_SECONDS)
     timeout_seconds = max(step_seconds, rollout.step_seconds, report_seconds)
     has_timed_out = rollout.elapsed_seconds >= timeout_seconds
-    is_proven = evidence.is_representative and all(e.is_acceptable for e in evidence.estimates)
+    is_decidable = has_quorum(evidence)
+    if (is_decidable or has_timed_out) and (cause := describe_harm(evidence)):
+        return finish(Outcome.ABORTED, cause)
+    is_proven = is_decidable and evidence.is_representative
+    is_proven &= all(estimate.is_acceptable for estimate in evidence.estimates)
     is_proven &= rollout.step_index > 0 or not evidence.is_quiet
     suspect = next((item for item in evidence.estimates if item.is_suspect), None)
     has_passed = is_proven or (has_timed_out and bool(evidence.estimates) and not suspect)
@@ -205,8 +205,11 @@ def _add_look(view: ClusterView, rollout: Rollout, sample: Sequence[DeviceRecord
     user_count = sum(report.version == rollout.candidate_version for report in reports)
     longest_seconds = 2 * max(_get_look_seconds(rollout), view.control.plan.round_seconds)
     seconds = min(max(view.time - rollout.look_time, 0), longest_seconds)
-    # A timeout opens the gate, so the time in which no device reaches the cluster does not count.
-    if rollout.is_automatic and not _select_recent(view, sample, seconds + period_seconds):
+    # A timeout without reports opens the gate, so time counts only while enough devices for a
+    # test reach the cluster. After a week, the others have probably been removed.
+    has_waited = view.time - rollout.start_time >= OPERATOR_TIMEOUT_SECONDS
+    contact_count = len(_select_recent(view, sample, seconds + period_seconds))
+    if rollout.is_automatic and contact_count < (1 if has_waited else MINIMUM_REPORT_COUNT):
         seconds = 0
     return replace(
         rollout,
@@ -253,7 +256,8 @@ def _get_row_seconds(view: ClusterView) -> float:
 
 
 def _get_candidate_seconds(view: ClusterView) -> float:
-    return max(_MINIMUM_CANDIDATE_SECONDS, _MINIMUM_CANDIDATE_PERIODS * _get_period_seconds(view))
+    period_count = _LARGE_FLEET_CANDIDATE_PERIODS if view.control.plan.contacts_per_turn > 1 else 1
+    return max(_MINIMUM_CANDIDATE_SECONDS, period_count * _get_period_seconds(view))
 
 
 def _get_look_seconds(rollout: Rollout) -> float:

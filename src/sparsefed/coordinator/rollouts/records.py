@@ -15,11 +15,16 @@ FLEET_PIN = ""
 
 class Metric(StrEnum):
     ERROR = "error"
-    """In percent of the serving version's."""
+    """On the new rows, in percent of the serving version's."""
+    DAY_ERROR = "day_error"
+    """The same on the previous day's rows, which cover all hours, but which training has seen."""
     CONGESTION = "congestion"
     """Uncovered congested rows, in percent of all rows."""
     FALSE_ALARMS = "false_alarms"
     """In percent of all rows."""
+
+
+ERROR_METRICS = Metric.ERROR, Metric.DAY_ERROR
 
 
 class Estimate(msgspec.Struct, frozen=True):
@@ -37,7 +42,7 @@ class Estimate(msgspec.Struct, frozen=True):
     is_suspect: bool
     """Whether it probably exceeds its margin."""
     is_precise: bool
-    """Whether the interval excludes a harm that matters."""
+    """Whether the interval excludes a harm that matters. Only `Metric.DAY_ERROR` must."""
 
     @property
     def is_acceptable(self) -> bool:
@@ -72,7 +77,7 @@ class Evidence(msgspec.Struct, frozen=True):
     is_representative: bool = False
     """Whether enough devices of every tier have reported."""
     is_quiet: bool = False
-    """Whether the rows had far smaller errors than usual, as at night, and so prove little."""
+    """Whether the day had far smaller errors than usual, as on a holiday, and so proves little."""
     estimates: tuple[Estimate, ...] = ()
     site_harms: tuple[SiteHarm, ...] = ()
     candidate_percent: float = 0.0

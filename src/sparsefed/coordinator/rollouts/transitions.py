@@ -11,8 +11,8 @@ from typing import Any
 from msgspec.structs import replace
 
 from sparsefed.coordinator.rollouts.records import (
+    ERROR_METRICS,
     FinishedRollout,
-    Metric,
     Outcome,
     Rollout,
     Rollouts,
@@ -83,8 +83,9 @@ def advance_step(record: Rollouts, rollout: Rollout) -> Rollouts:
 def finish_rollout(record: Rollouts, finished: FinishedRollout, due_time: float) -> Rollouts:
     changes: dict[str, Any] = {"history": (*record.history, finished)[-_HISTORY_LENGTH:]}
     if finished.outcome is Outcome.PROMOTED:
-        errors = (e for e in finished.rollout.evidence.estimates if e.metric is Metric.ERROR)
-        loss_percent = record.loss_percent + next((e.mean for e in errors if e.tier is None), 0.0)
+        errors = (e for e in finished.rollout.evidence.estimates if e.metric in ERROR_METRICS)
+        added_percent = max((e.mean for e in errors if e.tier is None), default=0.0)
+        loss_percent = record.loss_percent + added_percent
         changes["loss_percent"] = 0.0 if finished.is_by_operator else max(loss_percent, 0.0)
         changes["serving_version"] = finished.rollout.candidate_version
         changes["promoted_count"] = record.promoted_count + 1

@@ -1,5 +1,7 @@
 """Checks that every model can still be planned after a change to the budget or to its shares."""
 
+from collections.abc import Mapping
+
 from msgspec.structs import replace
 
 from sparsefed.budget.planner import check_upload_budget, create_plan
@@ -12,6 +14,7 @@ from sparsefed.coordinator.state.records import Control
 from sparsefed.coordinator.state.site_budgets import check_sites
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.errors import InputError
+from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.messages import DEFAULT_MODEL_ID
 from sparsefed.protocol.models import DEFAULT_MODEL_NAME
 
@@ -65,17 +68,26 @@ async def check_other_models(
     for model_id, (name, share) in shares.items():
         other = await load_context(context, model_id)
         view = await read_view(other)
-        control = view.control
         try:
-            check_sites(changed_sites or {}, other.manifest, control)
-            if int(share * daily_bytes) < control.plan.share_bytes:
-                settings = replace(control.settings, daily_bytes=daily_bytes, budget_share=share)
-                plan = create_plan(other.manifest, settings, control.device_counts)
-                check_upload_budget(plan)
-                control = replace(control, settings=settings, plan=plan)
-                check_sites(view.sites, other.manifest, control)
+            check_sites(changed_sites or {}, other.manifest, view.control)
+            check_lower_share(other.manifest, view.control, view.sites, share, daily_bytes)
         except InputError as error:
             raise InputError(describe_misfit(name, share, daily_bytes, error)) from error
+
+
+def check_lower_share(
+    manifest: Manifest,
+    control: Control,
+    sites: Mapping[str, SiteSettings],
+    share: float,
+    daily_bytes: int,
+) -> None:
+    """Raise InputError if `share` of `daily_bytes` is below that of `control`, and too small."""
+    if int(share * daily_bytes) < control.plan.share_bytes:
+        settings = replace(control.settings, daily_bytes=daily_bytes, budget_share=share)
+        plan = create_plan(manifest, settings, control.device_counts)
+        check_upload_budget(plan)
+        check_sites(sites, manifest, replace(control, settings=settings, plan=plan))
 
 
 def describe_misfit(name: str, share: float, daily_bytes: int, error: InputError) -> str:

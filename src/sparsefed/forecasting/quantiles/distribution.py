@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from sparsefed.forecasting.features import LOG_LIMIT, Floats
+from sparsefed.forecasting.quantiles.burst_outcomes import BurstOutcomes
 from sparsefed.forecasting.quantiles.correction import compute_level_logits
 from sparsefed.forecasting.quantiles.outputs import LEVEL_LOGITS
 from sparsefed.forecasting.quantiles.small_changes import SmallChanges
@@ -33,6 +34,7 @@ class Distribution:
     job_loads: Doubles | float = -np.inf
     """The target at the horizon reaches these with at least `FORECAST_PROBABILITY`."""
     small_changes: SmallChanges | None = None
+    burst_outcomes: BurstOutcomes | None = None
 
     def correct(self, terms: Floats | None) -> "Distribution":
         """Return the distribution with the `terms` of a correction, if there are any."""
@@ -63,6 +65,8 @@ class Distribution:
         if self.small_changes:
             deviations = self.spreads * self.target_scale * np.exp(np.abs(self.levels))
             self.small_changes.correct_exceedances(values, capacity, deviations, compute_tails)
+        if self.burst_outcomes:
+            self.burst_outcomes.correct_exceedances(values, capacity)
         return np.where(self.job_loads > capacity, values.clip(min=FORECAST_PROBABILITY), values)
 
     def _extend_tails(self) -> tuple[Doubles, Doubles]:

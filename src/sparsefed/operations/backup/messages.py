@@ -92,6 +92,8 @@ class RestoreRequest(msgspec.Struct, frozen=True):
     """Fields of `SiteSettings`, by site."""
     chunks: tuple[BlobPointer, ...] = ()
     """In the last request: the blobs with the device records, in the order of their numbers."""
+    added_models: dict[int, list[bytes]] = {}
+    """By model ID, the backup's values of `MODEL_KEY`, `OBSERVATIONS_KEY` and `PLAN_KEY`."""
 
 
 class EntryRequest(msgspec.Struct, frozen=True):

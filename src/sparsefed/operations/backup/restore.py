@@ -13,7 +13,7 @@ from collections.abc import Mapping, Sequence
 from msgspec.structs import replace
 
 from sparsefed.budget.settings import apply_changes
-from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS
+from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS, SiteSettings
 from sparsefed.coordinator.devices.keys import DEVICE_COUNTS_KEY
 from sparsefed.coordinator.devices.log_checkpoints import read_next_chunk_version, write_seed_chunk
 from sparsefed.coordinator.devices.log_format import CHUNK_SIZE
@@ -26,7 +26,7 @@ from sparsefed.coordinator.fleet.keys import CLOCK_KEY, RESTORE_KEY, SETTINGS_KE
 from sparsefed.coordinator.fleet.records import Clock, Restore, Sites, StoredSettings
 from sparsefed.coordinator.models.epochs import create_epoch
 from sparsefed.coordinator.models.keys import EPOCH_KEY, HEAD_KEY
-from sparsefed.coordinator.models.records import Epoch, Head, StoredModel
+from sparsefed.coordinator.models.records import Epoch, Head, Observations, StoredModel, StoredPlan
 from sparsefed.coordinator.models.store import ModelStore
 from sparsefed.coordinator.state.cluster_secrets import (
     have_same_history,
@@ -36,12 +36,17 @@ from sparsefed.coordinator.state.cluster_secrets import (
 )
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import amend_replacement, apply_settings
-from sparsefed.coordinator.state.control_parts import split_control
-from sparsefed.coordinator.state.model_shares import check_model_settings
+from sparsefed.coordinator.state.control_parts import join_added_control, split_control
+from sparsefed.coordinator.state.model_shares import (
+    check_lower_share,
+    check_model_settings,
+    describe_misfit,
+)
 from sparsefed.coordinator.state.records import (
     LAST_BACKUP_KEY,
     SECRETS_KEY,
     ClusterSecrets,
+    Control,
     decode_value,
     encode_value,
 )
@@ -267,6 +272,7 @@ class Restorer:
                 check_sites_after_change(sites, manifest, view.control, control)
         except InputError as error:
             raise InputError(f"{error}. Pass another to --site-setting") from error
+        _check_added_models(request, view.control, control.plan.daily_bytes, sites)
         transaction = Transaction(puts=encode_control(control))
         if sites != view.sites:
             self._context.fleet.set_sites(
@@ -325,6 +331,34 @@ def merge_incarnations(incarnations: dict[str, int], others: Mapping[str, int]) 
     """Keep each node's earliest incarnation, whose comparison fails if the node has restarted."""
     for key, revision in others.items():
         incarnations[key] = min(revision, incarnations.get(key, revision))
+
+
+def _check_added_models(
+    request: RestoreRequest, saved: Control, daily_bytes: int, sites: Mapping[str, SiteSettings]
+) -> None:
+    """Raise InputError if an added model of `saved` does not fit a budget that `request` sets."""
+    changed_sites = {
+        name: site
+        for name, site in sites.items()
+        if "daily_bytes" in request.site_changes.get(name, {})
+    }
+    for model in saved.models.added:
+        stored_model, observations, plan = request.added_models[model.model_id]
+        manifest = decompress_manifest(decode_value(StoredModel, stored_model).manifest)
+        parts = split_control(saved)._replace(
+            observations=decode_value(Observations, observations),
+            plan=decode_value(StoredPlan, plan),
+        )
+        control = join_added_control(parts, model, saved.plan.daily_bytes)
+        share = model.budget_share
+        try:
+            check_sites(changed_sites, manifest, control)
+            check_lower_share(manifest, control, sites, share, daily_bytes)
+        except InputError as error:
+            raise InputError(
+                f"{describe_misfit(model.name, share, daily_bytes, error)}. Restore with --pause "
+                "and a budget that fits, and lower it after 'sparsefed remove-model'"
+            ) from error
 
 
 async def _start_epoch(model: ModelStore) -> dict[str, bytes]:

@@ -11,6 +11,7 @@ import msgspec
 import xxhash
 from msgspec.structs import replace
 
+from sparsefed.coordinator.devices.erasure import compute_pseudonym
 from sparsefed.coordinator.devices.revocations import (
     PAGE_PREFIX,
     Revocation,
@@ -21,7 +22,12 @@ from sparsefed.coordinator.devices.revocations import (
 )
 from sparsefed.coordinator.fleet.keys import SITES_KEY
 from sparsefed.coordinator.fleet.records import Clock
-from sparsefed.coordinator.models.keys import MODEL_KEY
+from sparsefed.coordinator.models.keys import (
+    MODEL_KEY,
+    OBSERVATIONS_KEY,
+    PLAN_KEY,
+    get_model_prefix,
+)
 from sparsefed.coordinator.state.records import ConfigurationState
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.errors import InputError
@@ -130,8 +136,15 @@ def restore_backup(
     restore_id = xxhash.xxh3_128_hexdigest(identity)
     sites = index.values.get(SITES_KEY)
     request = RestoreRequest(restore_id, header, changes, simulated_clock, model, directory, sites)
-    request = replace(request, site_changes=site_changes or {})
     view = decode_view(header, sites)
+    added_models = {
+        added.model_id: [
+            index.values[get_model_prefix(added.model_id) + key]
+            for key in (MODEL_KEY, OBSERVATIONS_KEY, PLAN_KEY)
+        ]
+        for added in view.control.models.added
+    }
+    request = replace(request, site_changes=site_changes or {}, added_models=added_models)
     if not client.request_binary("POST", "/v1/restore/begin", request, bool):
         return RestoreResult(view, was_complete=True)
     route, incarnations = f"/v1/restore/{request.restore_id}", dict[str, int]()
@@ -182,7 +195,9 @@ def verify_backup(
     history = index.create_history(revocations)
     editor = index.create_editor(history, required_ids.union(revoked_ids))
     editor.index_records(part for part in read_archive(path) if isinstance(part, RecordBatch))
-    if unknown_ids := required_ids - editor.device_numbers.keys():
+    known_ids = editor.device_numbers.keys()
+    erased_ids = {name for name in required_ids if compute_pseudonym(name) in known_ids}
+    if unknown_ids := required_ids - known_ids - erased_ids:
         raise InputError(
             f"device {min(unknown_ids)!r} is not in the backup ({len(unknown_ids):,} such "
             "devices). One from a later 'enroll' has no valid secret. For a unit with a factory "

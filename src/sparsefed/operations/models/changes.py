@@ -25,6 +25,7 @@ from sparsefed.coordinator.state.control_parts import split_control
 from sparsefed.coordinator.state.model_contexts import load_context, read_registry
 from sparsefed.coordinator.state.model_shares import (
     CONTROL_SHARE_MESSAGE,
+    MINIMUM_SHARE,
     check_other_models,
     check_shares,
     describe_misfit,
@@ -163,8 +164,10 @@ async def _plan_model(
 
 def _check_can_add(view: ClusterView, changes: dict[str, Any]) -> None:
     settings = view.control.settings
-    if changes.get("budget_share") is None:
-        raise InputError("an added model needs a budget_share")
+    if not changes.get("budget_share"):
+        raise InputError(
+            f"an added model needs a budget_share between {MINIMUM_SHARE} and {1 - MINIMUM_SHARE}"
+        )
     if names := changes.keys() - set(MODEL_SETTING_NAMES):
         raise InputError(f"{min(names)} applies to all models; change it with 'configure'")
     if changes.get("control_share") is not None:

@@ -20,7 +20,8 @@ from sparsefed.operations.presentation import (
 from sparsefed.operations.rollouts.messages import RolloutStatus
 
 _METRIC_LABELS = {
-    Metric.ERROR: ("Error, %", 1.0),
+    Metric.ERROR: ("Error on new rows, %", 1.0),
+    Metric.DAY_ERROR: ("Error over a day, %", 1.0),
     Metric.CONGESTION: ("Congested minutes a day", 14.4),
     Metric.FALSE_ALARMS: ("False alarms in 100 rows", 1.0),
 }

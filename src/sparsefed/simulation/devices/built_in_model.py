@@ -10,7 +10,7 @@ from sparsefed.access_point.paired_scorer import PairedScorer
 from sparsefed.access_point.width.decision import WidthPolicy
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.features import Floats, Rows
-from sparsefed.forecasting.forecaster import Forecaster, ModelSlice
+from sparsefed.forecasting.forecaster import ModelSlice
 from sparsefed.forecasting.surge.flag import Surges
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.tiers import TIERS
@@ -18,6 +18,7 @@ from sparsefed.simulation.devices.agent_replay import AgentReplay, Outputs, get_
 from sparsefed.simulation.devices.cached_history import CachedHistory, FitCache
 from sparsefed.simulation.devices.cleaned_views import CleanedViews
 from sparsefed.simulation.devices.impact_reporter import ImpactReporter
+from sparsefed.simulation.devices.prefetch import PrefetchingForecaster
 from sparsefed.simulation.evaluation.congestion import compute_capacity
 from sparsefed.simulation.evaluation.device_evaluation import DevicePredictor
 from sparsefed.simulation.scenario.definition import Scenario
@@ -50,13 +51,9 @@ class BuiltInModel:
         self._fit_cache = FitCache()
         self._forecaster = self.create_trainer(lambda: training_row_count)
 
-    def create_trainer(self, get_row_count: Callable[[], int]) -> Forecaster:
-        def get_telemetry() -> Telemetry:
-            return self._views.get_history(get_row_count())
-
-        forecaster = Forecaster(self._manifest, get_telemetry)
-        config = ForecasterConfig.from_manifest(self._manifest)
-        forecaster.history = CachedHistory(config, get_telemetry, self._fit_cache)
+    def create_trainer(self, get_row_count: Callable[[], int]) -> PrefetchingForecaster:
+        forecaster = PrefetchingForecaster(self._manifest, self._views.get_history, get_row_count)
+        forecaster.history = CachedHistory(self._config, forecaster.get_telemetry, self._fit_cache)
         return forecaster
 
     def release_fits(self) -> None:

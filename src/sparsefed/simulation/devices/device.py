@@ -20,9 +20,11 @@ from sparsefed.forecasting.features import Rows
 from sparsefed.forecasting.forecaster import Forecaster, ModelSlice
 from sparsefed.forecasting.surge.flag import Surges
 from sparsefed.protocol.credentials import Credential
+from sparsefed.protocol.messages import Assignment
 from sparsefed.simulation.devices.built_in_model import BuiltInModel
 from sparsefed.simulation.devices.evaluated_device import EvaluatedDevice, ModelState
 from sparsefed.simulation.devices.own_model import OwnModel
+from sparsefed.simulation.devices.prefetch import AssignmentPredictor
 from sparsefed.simulation.devices.surge_reporter import REPORTING_DEVICE_COUNT, SurgeReporter
 from sparsefed.simulation.devices.task_loop import TaskLoop
 from sparsefed.simulation.evaluation.results import DeviceTotals
@@ -43,6 +45,7 @@ class ShardContext:
     task_loop: TaskLoop
     wait_for_cluster: Callable[[Exception], None]
     """Blocks, in real time, after a failure that the cluster caused."""
+    assignments: AssignmentPredictor
 
 
 class SimulatedDevice(ABC):
@@ -56,6 +59,9 @@ class SimulatedDevice(ABC):
         self.device_id = credential.device_id
         self.telemetry = setup.telemetry.load_device(profile.index, profile.site_index)
         self.join_time = self.due_time = setup.start_time + profile.join_seconds
+        self.prefetch_time = math.inf
+        """That of the next contact, unless its samples are prefetched, or cannot be."""
+        self.has_prefetched_samples = False
         self.totals = DeviceTotals(
             profile.site,
             profile.tier,
@@ -107,6 +113,10 @@ class SimulatedDevice(ABC):
     @abstractmethod
     def _get_trained_weights(self) -> NDArray[np.float32] | None:
         """Return a copy of the active slice, or None without a trained model."""
+
+    def prefetch_samples(self, assignment: Assignment) -> None:
+        """Prepare the contact at `prefetch_time`, in the expectation of `assignment`."""
+        self.prefetch_time = math.inf
 
     def create_evaluated_device(self) -> EvaluatedDevice:
         plan, profile = self._context.plan, self.profile

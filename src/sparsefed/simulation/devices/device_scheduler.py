@@ -2,10 +2,14 @@
 
 import heapq
 from collections import deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from operator import attrgetter
 
+from sparsefed.protocol.messages import Assignment
 from sparsefed.simulation.devices.device import SimulatedDevice
 from sparsefed.simulation.devices.task_loop import TaskLoop
+
+_PREFETCHED_DEVICE_COUNT = 32  # The samples of each take about 1 MB.
 
 
 class DeviceScheduler:
@@ -13,11 +17,18 @@ class DeviceScheduler:
 
     Requests then reach the gateways together and share their transactions and fsyncs. One contact
     after the other costs the cluster several times as much CPU (journal/simulator-speed.md).
+    With `overlaps_training`, a device trains as soon as it has its reply, and otherwise once the
+    whole group has.
     """
 
     def __init__(
-        self, devices: Sequence[SimulatedDevice], task_loop: TaskLoop, group_size: int
+        self,
+        devices: Sequence[SimulatedDevice],
+        task_loop: TaskLoop,
+        group_size: int,
+        overlaps_training: bool,
     ) -> None:
+        self._overlaps_training = overlaps_training
         self._devices = devices
         self._task_loop = task_loop
         self._group_size = group_size
@@ -37,28 +48,49 @@ class DeviceScheduler:
         """Run every step that is due before `end_time`."""
         if end_time <= window_start:
             return  # The clock passed this time while the shard had lost its lease.
+
+        def run_steps(device: SimulatedDevice) -> bool:
+            return device.run_steps(end_time, window_start)
+
+        def check_in_and_train(device: SimulatedDevice) -> bool:
+            if not run_steps(device):
+                return False
+            self._task_loop.wait_for_ready_tasks()
+            return run_steps(device)
+
         indices = []
         while self._queue and self.due_time < end_time:
             indices.append(heapq.heappop(self._queue)[1])
         self.acknowledged_count -= self._count_acknowledgements(indices)
         waiting = deque(self._devices[index] for index in indices)
         while waiting:
-            connected = self._run_stage(waiting, end_time, window_start)
+            run_first_stage = check_in_and_train if self._overlaps_training else run_steps
+            connected = self._run_stage(waiting, run_first_stage)
             while connected:
-                connected = self._run_stage(connected, end_time, window_start)
+                connected = self._run_stage(connected, run_steps)
         self.acknowledged_count += self._count_acknowledgements(indices)
         for index in indices:
             heapq.heappush(self._queue, (self._devices[index].due_time, index))
 
+    def prefetch_samples(
+        self, assignment: Assignment, end_time: float, should_stop: Callable[[], bool]
+    ) -> None:
+        """Prepare the earliest contacts before `end_time`, until `should_stop` returns True."""
+        count = _PREFETCHED_DEVICE_COUNT - sum(x.has_prefetched_samples for x in self._devices)
+        for device in heapq.nsmallest(count, self._devices, attrgetter("prefetch_time")):
+            if device.prefetch_time >= end_time or should_stop():
+                return
+            device.prefetch_samples(assignment)
+
     def _run_stage(
-        self, waiting: deque[SimulatedDevice], end_time: float, window_start: float
+        self, waiting: deque[SimulatedDevice], run_steps: Callable[[SimulatedDevice], bool]
     ) -> deque[SimulatedDevice]:
         """Take devices from `waiting` until a group has open contacts, and return that group."""
         connected: deque[SimulatedDevice] = deque()
 
         def run_until_contact() -> None:
             while waiting:
-                if (device := waiting.popleft()).run_steps(end_time, window_start):
+                if run_steps(device := waiting.popleft()):
                     connected.append(device)
                     return
 

@@ -1,7 +1,9 @@
 """The real agent and runner, on simulated time."""
 
 import contextlib
+import copy
 import dataclasses
+import math
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,6 +17,7 @@ from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.device.transport import Transport
 from sparsefed.forecasting.forecaster import ModelSlice
 from sparsefed.protocol.credentials import Credential
+from sparsefed.protocol.messages import Assignment
 from sparsefed.protocol.serving import ServingAssignment
 from sparsefed.simulation.devices.built_in_model import BuiltInModel
 from sparsefed.simulation.devices.device import ShardContext, SimulatedDevice
@@ -26,6 +29,7 @@ from sparsefed.simulation.devices.firmware import (
 )
 from sparsefed.simulation.devices.link import REQUEST_TIMEOUT_SECONDS, Link
 from sparsefed.simulation.devices.power import InterruptibleStorage, PowerLoss, PowerSupply
+from sparsefed.simulation.devices.prefetch import BatchKey, PrefetchingForecaster
 from sparsefed.simulation.devices.recorder import DeviceRecorder
 from sparsefed.simulation.scenario.availability import Availability
 from sparsefed.simulation.scenario.fleet import DeviceProfile, RandomStream, create_generator
@@ -61,7 +65,7 @@ class FederatedDevice(SimulatedDevice):
         )
         self._link.time = self.join_time
         self._recorder = DeviceRecorder(
-            credential.device_number, self.totals, self._link, context.history
+            credential.device_number, self.totals, self._link, context.history, context.assignments
         )
         self._defect = create_defect(context.setup, profile)
         self._renewal_file = RenewalFile(MemoryStorage(), credential.secret, self._recorder)
@@ -71,6 +75,7 @@ class FederatedDevice(SimulatedDevice):
             self._impact_reporter = self._model.create_impact_reporter(
                 lambda: self._count_arrived_rows(self._link.time), self._get_fleet_slice
             )
+        self._contact_time = math.inf
         write_first_meter(self._storage, credential)
         write_first_allowance(self._storage, credential)
         self._boot()
@@ -82,6 +87,21 @@ class FederatedDevice(SimulatedDevice):
             if self._link.is_connected:
                 return True
         return False
+
+    def prefetch_samples(self, assignment: Assignment) -> None:
+        time, self.prefetch_time = self.prefetch_time, math.inf
+        availability = copy.deepcopy(self._availability)  # Its queries must not go back in time.
+        is_online = availability.is_online(time - self._context.setup.start_time)
+        if is_online and isinstance(self._forecaster, PrefetchingForecaster):
+            key = BatchKey(
+                self._count_readable_rows(time),
+                assignment.step_count,
+                assignment.input_noise_percent / 100,
+                self._agent.get_training_seed(),
+            )
+            self._forecaster.prefetch_samples(key)
+            self._release_fits()
+            self.has_prefetched_samples = True
 
     def get_held_model(self) -> tuple[int, int]:
         return self._agent.model.version, self._agent.model.shell_count
@@ -132,9 +152,21 @@ class FederatedDevice(SimulatedDevice):
         if not link.is_connected:
             recorder.record_wire_bytes(link.take_wire_bytes())
             self._release_fits()
+        self._follow_schedule()
         if failure := recorder.cluster_failure:
             recorder.cluster_failure = None
             self._context.wait_for_cluster(failure)
+
+    def _follow_schedule(self) -> None:
+        """Once a contact has ended, discard what is left of its samples, and await the next."""
+        contact_time = self._host.boot_time + self._runner.next_contact
+        if self._runner.is_in_contact:
+            self.prefetch_time = math.inf
+        elif contact_time != self._contact_time:
+            self._contact_time = self.prefetch_time = contact_time
+            self.has_prefetched_samples = False
+            if isinstance(self._forecaster, PrefetchingForecaster):
+                self._forecaster.discard_samples()
 
     def _is_online(self, time: float) -> bool:
         return self._availability.is_online(time - self._context.setup.start_time)
@@ -157,7 +189,7 @@ class FederatedDevice(SimulatedDevice):
         link, manifest = self._link, self._context.setup.manifest
         agent_type = get_agent_type(self._defect)
         self._agent = agent_type(self._credential, manifest, self._storage, self._recorder)
-        forecaster = self._create_forecaster(lambda: link.time)
+        forecaster = self._forecaster = self._create_forecaster(lambda: link.time)
         self._host = SimulatedHost(
             link,
             self.profile.clock_skew_seconds,
@@ -176,7 +208,7 @@ class FederatedDevice(SimulatedDevice):
         trainer = TimedTrainer(forecaster, link, self.profile.training_seconds, self._defect)
         seed = int(self._generator.integers(2**63))
         renewal = CredentialRenewal(self._agent, transport, self._renewal_file)
-        runner = Runner(
+        self._runner = Runner(
             self._agent,
             transport,
             trainer,
@@ -185,5 +217,6 @@ class FederatedDevice(SimulatedDevice):
             renewal,
             random_source=self._generator.bytes,  # A run must be reproducible.
         )
-        self._steps = runner.run()
-        self.due_time = link.time
+        self._steps = self._runner.run()
+        self.due_time, self._contact_time = link.time, math.inf
+        self._follow_schedule()

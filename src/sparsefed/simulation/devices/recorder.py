@@ -12,6 +12,7 @@ from sparsefed.device.state.updates import UpdateStore
 from sparsefed.device.transport import StatusError
 from sparsefed.protocol.messages import CheckIn, Reason, Reply, UpdateHeader, Verdict
 from sparsefed.simulation.devices.link import Link
+from sparsefed.simulation.devices.prefetch import AssignmentPredictor
 from sparsefed.simulation.evaluation.results import DeviceTotals
 
 _BUDGET_REASONS = {Reason.OVER_BUDGET, Reason.CATCHING_UP}
@@ -24,7 +25,9 @@ class DeviceRecorder(Observer):
         totals: DeviceTotals,
         link: Link,
         history: HistoryWriter,
+        assignments: AssignmentPredictor,
     ) -> None:
+        self._assignments = assignments
         self._number = device_number
         self._totals = totals
         self._link = link
@@ -51,6 +54,8 @@ class DeviceRecorder(Observer):
             self._acknowledged_sequence = reply.sequence
             totals.acknowledged_count += 1
         self._history.record_reply(self._number, reply)
+        if isinstance(message, CheckIn):
+            self._assignments.record_reply(message, reply)
 
     def record_failure(self, message: CheckIn | UpdateHeader | None, error: Exception) -> None:
         is_offline = isinstance(error, OSError) and error.errno == errno.ENETUNREACH

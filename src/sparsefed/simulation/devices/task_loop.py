@@ -7,6 +7,7 @@ Threads would spend a large share of a shard's time on handing over the GIL
 import selectors
 import socket
 import time
+from collections import deque
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
@@ -24,14 +25,18 @@ class TaskLoop:
     def __init__(self) -> None:
         self._selector = selectors.DefaultSelector()
         self._idle_waiters: list[greenlet] = []
+        self._deferred_tasks: deque[greenlet] = deque()
 
     def run_tasks(self, functions: Iterable[Callable[[], None]]) -> None:
         """Return when all `functions` have returned. Raise the first exception of any of them."""
         for function in functions:
             greenlet(function).switch()
-        while self._selector.get_map() or self._idle_waiters:
-            while self._selector.get_map():
-                self._resume_socket_waiters()
+        while self._selector.get_map() or self._deferred_tasks or self._idle_waiters:
+            while self._selector.get_map() or self._deferred_tasks:
+                if self._deferred_tasks and not self._selector.select(0):
+                    self._deferred_tasks.popleft().switch()
+                else:
+                    self._resume_socket_waiters()
             waiters, self._idle_waiters = self._idle_waiters, []
             for task in waiters:
                 task.switch()
@@ -45,6 +50,12 @@ class TaskLoop:
         is_ready: bool = waiter.task.parent.switch()
         self._selector.unregister(connection)
         return is_ready
+
+    def wait_for_ready_tasks(self) -> None:
+        """Return once no socket is ready, so that the caller computes while the others wait."""
+        task = getcurrent()
+        self._deferred_tasks.append(task)
+        task.parent.switch()
 
     def wait_until_idle(self) -> None:
         """Return once no task waits for a socket, so that the caller may block the thread."""

@@ -44,7 +44,7 @@ def run_attached_shard(
     layout = ShardLayout(
         setup, shard_count, options.output_directory, options.writes_forecasts, _TIMEOUT_SECONDS
     )
-    observers = {index * shard_count // _OBSERVER_COUNT for index in range(_OBSERVER_COUNT)}
+    observers = sorted({i * shard_count // _OBSERVER_COUNT for i in range(_OBSERVER_COUNT)})
     if shard_index == 0:
         # If each shard enrolled its own devices, a round would select those of only a few shards.
         layout.enroll_shards(config, range(shard_count))
@@ -57,8 +57,12 @@ def run_attached_shard(
         retain_freed_memory()
         shard = Shard(assignment)
         _run_windows(setup, shard, clock, window, display)
-        # A shard that fell behind may have uploaded after the others recorded the cluster's state.
-        shard.write_output(observes_cluster=shard_index in observers or clock.has_missed_windows)
+        if clock.has_missed_windows or shard_index not in observers:
+            # One that fell behind may have uploaded after the others recorded the cluster's state.
+            shard.write_output(observes_cluster=clock.has_missed_windows)
+        else:
+            download_part = slice(observers.index(shard_index), None, len(observers))
+            shard.write_output(observes_cluster=True, download_part=download_part)
     return assignment.output_directory
 
 
@@ -70,7 +74,9 @@ def _run_windows(
         end_time = min(window.end, setup.end_time)
         progress = shard.run_window(window.start, end_time)
         display.show_day(setup.get_day(end_time), progress.acknowledged_count)
-        window = clock.finish_window(window)
+        next_window = clock.start_finishing(window)
+        shard.prefetch_samples(next_window.done)
+        window = next_window.result()
     shard.run_window(setup.end_time, setup.end_time)  # The evaluations of any missed windows.
 
 

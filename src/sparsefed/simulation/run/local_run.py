@@ -1,5 +1,6 @@
 """Runs a scenario on a local cluster."""
 
+import importlib
 import shutil
 import tempfile
 from collections.abc import Iterator
@@ -8,6 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from sparsefed.audit.checker import distribute_audit
 from sparsefed.audit.history import EVENTS_FILE_NAME
 from sparsefed.budget.pace import is_pace_automatic
 from sparsefed.local_cluster.launcher import LocalCluster
@@ -50,9 +52,12 @@ def run_simulation(scenario: Scenario, options: RunOptions) -> dict[str, Any]:
         setup, shard_count, options.output_directory, options.writes_forecasts, timeout_seconds
     )
     _remove_previous_output(options.output_directory)
-    with ProgressDisplay(scenario.days, options.is_quiet) as display:
+    with (
+        ProgressDisplay(scenario.days, options.is_quiet) as display,
+        ShardPool(shard_count) as shards,
+    ):
         display.show_stage("Starting the cluster")
-        with ShardPool(shard_count) as shards, _run_cluster(setup, options, shard_count) as cluster:
+        with _run_cluster(setup, options, shard_count) as cluster:
             display.show_stage(f"Enrolling {scenario.fleet.device_count:,} devices")
             assignments = layout.enroll_shards(cluster.config, range(shard_count))
             display.show_stage("Preparing the devices' telemetry and baselines")
@@ -65,7 +70,8 @@ def run_simulation(scenario: Scenario, options: RunOptions) -> dict[str, Any]:
         display.show_stage("Auditing")
         directories = [assignment.output_directory for assignment in assignments]
         record_faults(directories[0], faults.outcomes)
-        return write_report(directories, options.output_directory)
+        audit = distribute_audit(directories, shards.map_calls)
+        return write_report(directories, options.output_directory, audit)
 
 
 def _run_local_windows(
@@ -136,7 +142,11 @@ def _run_cluster(setup: RunSetup, options: RunOptions, shard_count: int) -> Iter
         for node in cluster.nodes.values():
             node.log_path = options.output_directory / "logs" / node.log_path.name
             node.log_path.unlink(missing_ok=True)
-        stack.enter_context(cluster)
+        stack.callback(cluster.stop)
+        cluster.start()
+        # Matplotlib takes seconds to load its fonts, and so do the nodes to start.
+        importlib.import_module("sparsefed.simulation.report.html_report")
+        cluster.wait_until_ready()
         if (gate := setup.scenario.rollouts.gate) != "auto":
             with cluster.create_operator_client() as client:
                 client.set_gate(gate)

@@ -11,7 +11,12 @@ from typing import NamedTuple
 
 import msgspec
 
-from sparsefed.audit.collector import HistoryRecorder, collect_cluster_state, collect_verdicts
+from sparsefed.audit.collector import (
+    ALL_DOWNLOADS,
+    HistoryRecorder,
+    collect_cluster_state,
+    collect_verdicts,
+)
 from sparsefed.audit.events import RunDescription
 from sparsefed.audit.history import HistoryWriter
 from sparsefed.budget.pace import Pace
@@ -26,6 +31,7 @@ from sparsefed.simulation.devices.device import ShardContext, SimulatedDevice
 from sparsefed.simulation.devices.device_scheduler import DeviceScheduler
 from sparsefed.simulation.devices.federated_device import FederatedDevice
 from sparsefed.simulation.devices.local_device import LocalDevice
+from sparsefed.simulation.devices.prefetch import AssignmentPredictor
 from sparsefed.simulation.devices.task_loop import TaskLoop
 from sparsefed.simulation.evaluation import results
 from sparsefed.simulation.evaluation.quality import select_evaluated_devices
@@ -35,6 +41,9 @@ from sparsefed.simulation.scenario.fleet import DeviceProfile
 from sparsefed.simulation.scenario.setup import RunSetup
 
 _MAXIMUM_RETRY_SECONDS = 0.5
+# A device that reads late, while another trains, can get a segment twice (a tail loss probe). On a
+# smaller budget, those 800 bytes would change its assignments.
+_MINIMUM_OVERLAP_DAILY_BYTES = 1_000_000
 
 
 @dataclass(frozen=True)
@@ -78,9 +87,12 @@ class Shard:
         self._evaluations = EvaluationQueue(
             setup, forecasts_path if assignment.writes_forecasts else None
         )
-        self._task_loop = TaskLoop()
+        self._task_loop, self._assignments = TaskLoop(), AssignmentPredictor()
         self._devices = self._create_devices()
-        self._scheduler = DeviceScheduler(self._devices, self._task_loop, assignment.group_size)
+        overlaps_training = setup.daily_bytes >= _MINIMUM_OVERLAP_DAILY_BYTES
+        self._scheduler = DeviceScheduler(
+            self._devices, self._task_loop, assignment.group_size, overlaps_training
+        )
         self._actions = self._list_actions()
         self._held_models: dict[float, list[results.HeldModel]] = {}
         self._usage: dict[float, tuple[int, int]] = {}
@@ -99,11 +111,16 @@ class Shard:
             min(self._scheduler.due_time, action_time), self._scheduler.acknowledged_count
         )
 
+    def prefetch_samples(self, should_stop: Callable[[], bool]) -> None:
+        """Use the time between two windows, until `should_stop` returns True."""
+        if assignment := self._assignments.predict_assignment():
+            self._scheduler.prefetch_samples(assignment, self._setup.end_time, should_stop)
+
     def record_history(self, record: HistoryRecorder) -> None:
         numbers = [credential.device_number for credential in self._assignment.credentials]
         record(self._history, self._client, numbers)
 
-    def write_output(self, observes_cluster: bool) -> None:
+    def write_output(self, observes_cluster: bool, download_part: slice = ALL_DOWNLOADS) -> None:
         """End the run. Every shard of it must have run its last window."""
         numbers = [credential.device_number for credential in self._assignment.credentials]
         records = self._client.get_device_records(numbers)
@@ -113,7 +130,7 @@ class Shard:
                 device.count_impact()
             device.totals.is_quarantined = record.quarantine is not None
         collect_verdicts(self._history, self._client)
-        cluster = self._observe_cluster() if observes_cluster else None
+        cluster = self._observe_cluster(download_part) if observes_cluster else None
         self._history.close()
         self._client.close()
         results.write_result(self._assignment.output_directory, self._create_result(cluster))
@@ -127,6 +144,7 @@ class Shard:
             self._history,
             self._task_loop,
             self._wait_for_cluster,
+            self._assignments,
         )
         mode = get_mode(self._setup.settings.preset)
         device_type = FederatedDevice if mode.is_federated else LocalDevice
@@ -189,8 +207,9 @@ class Shard:
             self._scheduler.acknowledged_count,
         )
 
-    def _observe_cluster(self) -> results.ClusterSummary:
-        collect_cluster_state(self._history, self._client, self._setup.telemetry.device_ids)
+    def _observe_cluster(self, download_part: slice) -> results.ClusterSummary:
+        device_ids = self._setup.telemetry.device_ids
+        collect_cluster_state(self._history, self._client, device_ids, download_part)
         records = self._client.list_versions()
         versions = [
             results.VersionSummary(self._setup.get_day(record.time), sum(record.moves.sizes))

@@ -1,7 +1,9 @@
 """Shards in child processes."""
 
+import gc
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 from operator import methodcaller
 from typing import Any
 
@@ -14,20 +16,31 @@ from sparsefed.simulation.run.shard import Shard, ShardAssignment, ShardProgress
 
 
 class _ShardServer:
-    """Creates a shard from the first request, and applies the others to it."""
+    """Creates a shard from the first request, and applies the others to it.
 
-    _shard: Shard
+    A `partial` is a part of the audit, which follows the run and reuses the shard's memory.
+    """
 
     def __init__(self, shard_count: int) -> None:
         self._shard_count = shard_count
+        self._shard: Shard | None = None
 
-    def __call__(self, request: "ShardAssignment | methodcaller") -> Any:
+    def __call__(self, request: "ShardAssignment | methodcaller | partial[Any]") -> Any:
         if isinstance(request, ShardAssignment):
             retain_freed_memory()
             set_thread_count(self._choose_thread_count(request))
             self._shard = Shard(request)
             return None
-        return request(self._shard)
+        if not isinstance(request, partial):
+            return request(self._shard)
+        if self._shard:
+            self._shard = None
+            gc.collect()
+        return request()
+
+    def use_idle_time(self, has_request: Callable[[], bool]) -> None:
+        if self._shard:
+            self._shard.prefetch_samples(has_request)
 
     def _choose_thread_count(self, assignment: ShardAssignment) -> int:
         """Share the cores among the shards that train at once. The widest device finishes last."""

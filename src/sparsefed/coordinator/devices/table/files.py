@@ -18,6 +18,7 @@ from sparsefed.coordinator.devices.log_format import Position
 from sparsefed.coordinator.devices.table.errors import TableDamagedError, TableUnavailableError
 from sparsefed.coordinator.devices.table.shared_memory import get_table_memory
 from sparsefed.coordinator.devices.table.slots import (
+    INLINE_BYTES,
     ROW_BYTES,
     ROW_DTYPE,
     SLOT_BYTES,
@@ -228,6 +229,18 @@ class TableFiles:
                 self._slots.write(numbers[start] * SLOT_BYTES, b"".join(slots[start:stop]))
                 start = stop
         self.memory.checksums[numbers] = get_value_checksums(rows)
+
+    def append_records(
+        self, first_number: int, rows: NDArray[Any], slots: NDArray[Any], values: Sequence[bytes]
+    ) -> None:
+        """Write the result of `pack_values` for consecutive numbers."""
+        for index, value in enumerate(values):
+            if len(value) > INLINE_BYTES:
+                offset, _ = get_overflow_extent(slots[index].tobytes())
+                self._overflow.write(offset, value[INLINE_BYTES:])
+        self._rows.write(first_number * ROW_BYTES, rows.tobytes())
+        self._slots.write(first_number * SLOT_BYTES, slots.tobytes())
+        self.memory.checksums[first_number : first_number + len(rows)] = rows["value_checksum"]
 
     def read_rows(self, numbers: range) -> tuple[NDArray[Any], list[int]]:
         """Return the rows, and the numbers of those that are damaged or old."""

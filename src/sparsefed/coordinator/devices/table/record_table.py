@@ -3,7 +3,8 @@
 **One writer at a time**, which the caller ensures, commits a batch in four steps. It writes the new
 records to the journal, and appends names and the outcome. It writes a header that includes them,
 which is the commit. It copies the records to their rows and slots. It then drops the journal from
-the header. If it is killed, the next writer repeats the last two steps.
+the header. If it is killed, the next writer repeats the last two steps. A batch of only new records
+needs no journal, because nobody reads beyond the header's count.
 
 **Readers take no lock**, so a paused process blocks none. They prefer the journal's records. A
 checksum error is damage only if the header has not changed meanwhile; otherwise they read again.
@@ -51,6 +52,7 @@ from sparsefed.coordinator.devices.table.slots import (
     get_overflow_extent,
     join_rows,
     pack_records,
+    pack_values,
     sum_checksums,
     unpack_record,
 )
@@ -206,6 +208,10 @@ class RecordTable:
         Numbers have no gaps, so a new record takes effect only with the next unused one.
         """
         files, header = self._begin_write()
+        if _is_continuation(header, rows) and not any(rows.revisions):
+            header = _append_records(files, header, [position.revision] * len(rows.values), rows)
+            files.write_header(_append_outcome(files, header, position, []))
+            return
         count, writes, lost_numbers = header.record_count, [], []
         numbers = [number for number in rows.numbers if 0 <= number < count]
         stored = dict(zip(numbers, files.read_records(numbers), strict=True))
@@ -242,15 +248,12 @@ class RecordTable:
             }
         if renamed_numbers:
             files.journal.clear()
-        outcome = encode_outcomes({position.batch_id: Outcome(position.revision, lost_numbers)})
         header = replace(
-            header,
-            position=position,
+            _append_outcome(files, header, position, lost_numbers),
             record_count=count,
             digest=(header.digest + _sum_records(records) - _sum_records(replaced)) % 2**64,
             overflow_bytes=overflow_bytes,
-            names=_append_names(files, header, named),
-            outcomes=files.outcomes[header.prune_count % 2].append(header.outcomes, outcome),
+            names=_append_names(files, header, list(named), join_rows(list(named.values()))),
             journal=files.journal.append(Contents(), msgspec.msgpack.encode(records)),
         )
         files.write_header(header)
@@ -280,24 +283,9 @@ class RecordTable:
     def load_chunk(self, rows: Rows) -> None:
         """Add the records that follow those of the load so far, with their own revisions."""
         files, header = self._get_loading()
-        count = header.record_count + len(rows.numbers)
-        if rows.numbers != list(range(header.record_count, count)):
+        if not _is_continuation(header, rows):
             raise ValueError(f"the chunk does not continue at record {header.record_count}")
-        writes = zip(
-            rows.numbers, rows.revisions, rows.values, [b""] * len(rows.numbers), strict=True
-        )
-        records, overflow_bytes = pack_records(list(writes), header.overflow_bytes)
-        files.write_records(records)
-        self._loading = (
-            files,
-            replace(
-                header,
-                record_count=count,
-                digest=(header.digest + _sum_records(records)) % 2**64,
-                overflow_bytes=overflow_bytes,
-                names=_append_names(files, header, records),
-            ),
-        )
+        self._loading = files, _append_records(files, header, rows.revisions, rows)
 
     def finish_loading(self, position: Position, outcomes: Mapping[int, list[int]]) -> None:
         files, header = self._get_loading()
@@ -388,13 +376,42 @@ def _sum_records(records: Mapping[int, StoredRecord]) -> int:
     return sum_checksums(join_rows(list(records.values())))
 
 
+def _is_continuation(header: Header, rows: Rows) -> bool:
+    count = header.record_count + len(rows.numbers)
+    return count <= MAXIMUM_RECORD_COUNT and rows.numbers == list(range(header.record_count, count))
+
+
+def _append_records(files: TableFiles, header: Header, revisions: list[int], batch: Rows) -> Header:
+    """Write the values of `batch` after the last record. Return the header that includes them."""
+    numbers, values = batch.numbers, batch.values
+    rows, slots, overflow_bytes = pack_values(
+        numbers, revisions, values, [0] * len(values), header.overflow_bytes
+    )
+    files.append_records(header.record_count, rows, slots, values)
+    return replace(
+        header,
+        record_count=header.record_count + len(values),
+        digest=(header.digest + sum_checksums(rows)) % 2**64,
+        overflow_bytes=overflow_bytes,
+        names=_append_names(files, header, numbers, rows),
+    )
+
+
+def _append_outcome(
+    files: TableFiles, header: Header, position: Position, lost_numbers: list[int]
+) -> Header:
+    outcome = encode_outcomes({position.batch_id: Outcome(position.revision, lost_numbers)})
+    outcomes = files.outcomes[header.prune_count % 2].append(header.outcomes, outcome)
+    return replace(header, position=position, outcomes=outcomes)
+
+
 def _append_names(
-    files: TableFiles, header: Header, records: Mapping[int, StoredRecord]
+    files: TableFiles, header: Header, numbers: list[int], rows: NDArray[Any]
 ) -> tuple[Contents, Contents]:
-    if not records:
+    if not numbers:
         return header.names
-    rows, numbers = join_rows(list(records.values())), np.fromiter(records, np.uint64)
+    array = np.array(numbers, np.uint64)
     return (
-        files.names[_IDS].append(header.names[_IDS], encode_names(rows["id_hash"], numbers)),
-        files.names[_KEYS].append(header.names[_KEYS], encode_names(rows["key_hash"], numbers)),
+        files.names[_IDS].append(header.names[_IDS], encode_names(rows["id_hash"], array)),
+        files.names[_KEYS].append(header.names[_KEYS], encode_names(rows["key_hash"], array)),
     )

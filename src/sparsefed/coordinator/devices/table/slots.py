@@ -35,7 +35,10 @@ _ROW = struct.Struct(f"<q{SUMMARY_BYTES}sI8x")
 _SLOT = struct.Struct(f"<Q{SLOT_BYTES - 8}s")
 _HEAD = struct.Struct("<Q")
 _SIZE_MASK = 2**24 - 1
-_INLINE_BYTES = SUMMARY_BYTES + SLOT_BYTES - _HEAD.size
+INLINE_BYTES = SUMMARY_BYTES + SLOT_BYTES - _HEAD.size
+_INLINE_DTYPE = np.dtype([("summary", f"V{SUMMARY_BYTES}"), ("rest", f"V{SLOT_BYTES - 8}")])
+_PACKED_ROW_DTYPE = np.dtype([("revision", "<i8"), _INLINE_DTYPE.descr[0], ("checksums", "V12")])
+_SLOT_DTYPE = np.dtype([("head", "<u8"), _INLINE_DTYPE.descr[1]])
 _UNIT_BYTES = 128
 _MULTIPLIER = 0x9E3779B97F4A7C15
 _WORD_MULTIPLIERS = np.array(
@@ -46,7 +49,7 @@ _WORD_MULTIPLIERS = np.array(
 def get_overflow_extent(slot: bytes) -> tuple[int, int]:
     """Return the offset and the used size. A damaged slot gives arbitrary ones."""
     (head,) = _HEAD.unpack_from(slot)
-    return (head >> 32) * _UNIT_BYTES, (head & _SIZE_MASK) - _INLINE_BYTES
+    return (head >> 32) * _UNIT_BYTES, (head & _SIZE_MASK) - INLINE_BYTES
 
 
 def get_overflow_capacity(slot: bytes) -> int:
@@ -59,7 +62,8 @@ def unpack_record(number: int, record: StoredRecord) -> tuple[int, bytes]:
     row, slot, overflow = record
     (revision, summary, checksum), (head, inline) = _ROW.unpack(row), _SLOT.unpack(slot)
     value = (summary + inline + overflow)[: head & _SIZE_MASK]
-    if not revision or checksum != _compute_checksum(number, revision, head, value):
+    seed = _compute_seed(number, revision, head)
+    if not revision or checksum != xxh3_64_intdigest(value, seed) >> 32:
         raise TableDamagedError(f"record {number} of the device table is damaged")
     return revision, value
 
@@ -69,28 +73,50 @@ def pack_records(
 ) -> tuple[dict[int, StoredRecord], int]:
     """Return the stored forms by number, and the new size of the overflow file.
 
-    Each of `records` is a number, a revision, a value, and the earlier slot or b"". A record keeps
-    its extent until it outgrows it. The next is at least twice as large, which bounds the waste.
+    Each of `records` is a number, a revision, a value, and the earlier slot or b"".
     """
-    numbers, rows, slots, overflows = [], [], [], []
-    for number, revision, value, earlier_slot in records:
-        extent = _HEAD.unpack_from(earlier_slot)[0] >> 24 if earlier_slot else 0
-        if overflow := value[_INLINE_BYTES:]:
-            size_class = ((len(overflow) - 1) // _UNIT_BYTES).bit_length() + 1
-            if size_class > extent & 0xFF:
-                extent = overflow_bytes // _UNIT_BYTES << 8 | size_class
-                overflow_bytes += _UNIT_BYTES << size_class - 1
-        if len(value) > _SIZE_MASK:
-            raise ValueError(f"record {number} has {len(value)} bytes, more than {_SIZE_MASK}")
-        head = extent << 24 | len(value)
-        numbers.append(number)
-        rows.append(_ROW.pack(revision, value, _compute_checksum(number, revision, head, value)))
-        slots.append(_SLOT.pack(head, value[SUMMARY_BYTES:]))
-        overflows.append(overflow)
-    array = np.frombuffer(bytearray().join(rows), ROW_DTYPE)
-    array["checksum"] = compute_row_checksums(array, np.array(numbers, np.uint64))
-    stored = zip(array.view(f"V{ROW_BYTES}").tolist(), slots, overflows, strict=True)
+    if not records:
+        return {}, overflow_bytes
+    numbers, revisions, values, earlier_slots = zip(*records, strict=True)
+    extents = [_HEAD.unpack_from(slot)[0] >> 24 if slot else 0 for slot in earlier_slots]
+    rows, slots, overflow_bytes = pack_values(numbers, revisions, values, extents, overflow_bytes)
+    overflows = [value[INLINE_BYTES:] for value in values]
+    row_list, slot_list = rows.view(f"V{ROW_BYTES}").tolist(), slots.view(f"V{SLOT_BYTES}").tolist()
+    stored = zip(row_list, slot_list, overflows, strict=True)
     return dict(zip(numbers, stored, strict=True)), overflow_bytes
+
+
+def pack_values(
+    numbers: Sequence[int],
+    revisions: Sequence[int],
+    values: Sequence[bytes],
+    extents: Sequence[int],
+    overflow_bytes: int,
+) -> tuple[NDArray[Any], NDArray[Any], int]:
+    """Return the rows, the slots, and the new size of the overflow file.
+
+    `extents` are the upper 40 bits of the earlier heads, or 0. A record keeps its extent until it
+    outgrows it. The next is at least twice as large, which bounds the waste.
+    """
+    sizes, extents = np.fromiter(map(len, values), np.uint64, len(values)), list(extents)
+    for index in np.flatnonzero(sizes > INLINE_BYTES).tolist():
+        if (size := len(values[index])) > _SIZE_MASK:
+            raise ValueError(f"record {numbers[index]} has {size} bytes, more than {_SIZE_MASK}")
+        size_class = ((size - INLINE_BYTES - 1) // _UNIT_BYTES).bit_length() + 1
+        if size_class > extents[index] & 0xFF:
+            extents[index] = overflow_bytes // _UNIT_BYTES << 8 | size_class
+            overflow_bytes += _UNIT_BYTES << size_class - 1
+    inline = np.array(values, f"S{INLINE_BYTES}").view(_INLINE_DTYPE)
+    rows, slots = np.empty(len(values), _PACKED_ROW_DTYPE), np.empty(len(values), _SLOT_DTYPE)
+    rows["revision"], rows["summary"], slots["rest"] = revisions, inline["summary"], inline["rest"]
+    slots["head"] = np.array(extents, np.uint64) << np.uint64(24) | sizes
+    number_array = np.array(numbers, np.uint64)
+    seeds = _compute_seed(number_array, rows["revision"].astype(np.uint64), slots["head"])
+    digests = np.fromiter(map(xxh3_64_intdigest, values, seeds.tolist()), np.uint64, len(values))
+    rows = rows.view(ROW_DTYPE)
+    rows["value_checksum"] = digests >> np.uint64(32)
+    rows["checksum"] = compute_row_checksums(rows, number_array)
+    return rows, slots, overflow_bytes
 
 
 def compute_row_checksums(rows: NDArray[Any], numbers: NDArray[np.uint64]) -> NDArray[np.uint64]:
@@ -115,5 +141,6 @@ def sum_checksums(rows: NDArray[Any]) -> int:
     return int(rows["checksum"].sum())
 
 
-def _compute_checksum(number: int, revision: int, head: int, value: bytes) -> int:
-    return xxh3_64_intdigest(value, ((revision << 32) + number) * _MULTIPLIER + head) >> 32
+def _compute_seed(number: Any, revision: Any, head: Any) -> Any:
+    """Of the value checksum, modulo 2^64. The arguments are integers, or arrays of uint64."""
+    return ((revision << 32) + number) * _MULTIPLIER + head
