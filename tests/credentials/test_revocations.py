@@ -153,6 +153,22 @@ def test_revocation_does_not_hit_a_device_that_gets_its_number_after_a_restore(c
     assert list_valid_devices(cluster).keys() == {"a", "b"}
 
 
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_skipped_key_of_an_erased_unit_does_not_reach_its_successor(cluster, tmp_path, is_restored):
+    cluster.enroll([("a", "Oslo", 128)])
+    cluster.read_output("revoke", "--device=a", "--erase")
+    assert "Erased devices skipped: 1" in provision_unit(cluster, "a", KEY)
+    assert b'"a"' not in b"".join(cluster.client.list_revocation_pages())
+    cluster.client.enroll_devices([("a", "Oslo", 128)], replace_revoked=True)
+    if is_restored:
+        cluster.read_output("backup", "--output", path := tmp_path / "backup")
+        restore_backup(cluster, path)
+
+    assert "skipped: 1" in provision_unit(cluster, "a", KEY)
+
+    assert list_valid_devices(cluster) == {"a": None}
+
+
 def test_revocations_reach_a_restore_from_the_nodes_or_the_operator(cluster, tmp_path):
     cluster.enroll([("a", "Oslo", 128), ("b", "Oslo", 128)])
     cluster.read_output("backup", "--output", path := tmp_path / "backup")

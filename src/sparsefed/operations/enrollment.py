@@ -12,7 +12,7 @@ import msgspec
 import structlog
 from msgspec.structs import replace
 
-from sparsefed.coordinator.devices.erasure import is_pseudonym
+from sparsefed.coordinator.devices.erasure import compute_pseudonym, is_pseudonym
 from sparsefed.coordinator.devices.records import DeviceCounts, DeviceRecord, Enrollment
 from sparsefed.coordinator.devices.revocations import (
     LAST_PAGE_QUERY,
@@ -384,7 +384,8 @@ class _EnrollmentBatch:
     ) -> None:
         self._sharing = sharing
         self._epoch_id = epoch_id
-        self._successions: list[Revocation] = []
+        self._revocations: list[Revocation] = []
+        """Those that follow from no record of this transaction."""
         self._cluster_secrets = cluster_secrets
         self._revoked_digests = revoked_digests
         self.replaced_records: dict[int, DeviceRecord] = {}
@@ -414,7 +415,7 @@ class _EnrollmentBatch:
         if self._new_records or self._keyed_records:
             context.devices.set_counts(transaction, DeviceCounts(self.device_counts))
         transaction.puts |= create_revocation_puts(self.replaced_records | self.skipped_records)
-        transaction.puts |= create_list_puts(self._successions)
+        transaction.puts |= create_list_puts(self._revocations)
         return transaction
 
     def add_row(
@@ -425,6 +426,9 @@ class _EnrollmentBatch:
             is_other_unit = key_digest not in self._revoked_digests
             if row.device_id in request.revoked_ids or not is_other_unit:
                 self.report.erased_ids.append(row.device_id)  # A revoked record would name it.
+                if key_digest and is_other_unit:  # A repeat would give it to the replacement.
+                    pseudonym = compute_pseudonym(row.device_id)
+                    self._revocations.append(Revocation.from_factory_key(pseudonym, key_digest))
                 return
         if device is None and row.device_id in request.revoked_ids and not request.replace_revoked:
             number, skipped = self._add_new_device(row, key_digest, is_revoked=True)
@@ -453,7 +457,7 @@ class _EnrollmentBatch:
                 if device and key_digest and self._epoch_id:
                     # Another backup may have a valid unit under this ID, which is replaced too.
                     item = Revocation.from_record(device.number, device.record, self._epoch_id)
-                    self._successions.append(replace(item, successor_key_digest=key_digest))
+                    self._revocations.append(replace(item, successor_key_digest=key_digest))
             elif key_digest and device.record.enrollment.factory_key_digest is None:
                 # A repeat of the row would otherwise give the unit's key to its replacement.
                 skipped = device.record.replace_enrollment(factory_key_digest=key_digest)
