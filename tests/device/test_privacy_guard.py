@@ -12,7 +12,7 @@ from sparsefed.compression.codec import add_payload
 from sparsefed.device import runner
 from sparsefed.device.privacy import randomizer
 from sparsefed.device.privacy.allowance import (
-    ALLOWANCE_FILE_NAME,
+    ADOPTED_FILE_NAME,
     Allowance,
     write_first_allowance,
 )
@@ -216,9 +216,9 @@ def test_nothing_renews_the_allowance(start_private_fleet, fault):
         files.clear()
         files.update(first_files if fault == "old_state" else {})
     elif fault == "lost_count":
-        files[ALLOWANCE_FILE_NAME] = b"damaged"
+        files[ADOPTED_FILE_NAME] = b"damaged"
     elif fault == "old_count":
-        files[ALLOWANCE_FILE_NAME] = first_files[ALLOWANCE_FILE_NAME]
+        files[ADOPTED_FILE_NAME] = first_files[ADOPTED_FILE_NAME]
     if fault != "old_state":  # The coordinator forgets the update too.
         coordinator.restore_metadata(backup)
     device.reboot(2 * SECONDS_PER_DAY)

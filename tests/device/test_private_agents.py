@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from sparsefed.device.observer import Observer
-from sparsefed.device.privacy.allowance import ALLOWANCE_FILE_NAME, Allowance
+from sparsefed.device.privacy.allowance import ADOPTED_FILE_NAME, ALLOWANCE_FILE_NAME, Allowance
 from sparsefed.device.service import open_agent
 from sparsefed.device.state.origin import discard_copied_meter
 from sparsefed.errors import InputError
@@ -41,16 +41,17 @@ def test_real_agents_spend_one_sample_and_no_copy_or_command_renews_it(tmp_path)
             return cluster.client.get_device(name).last_reason
 
         cluster.read_output("pause")
-        shutil.copytree(copied, tmp_path / "first-files")
         with start_agent(copied):
             wait_until(lambda: get_reason("copied"))
-        shutil.copytree(tmp_path / "first-files", copied, dirs_exist_ok=True)
+        shutil.copytree(copied, tmp_path / "backup")
+        shutil.copytree(tmp_path / "backup", copied, dirs_exist_ok=True)
         cluster.read_output("resume")
         with start_agent(used):
             wait_until(lambda: get_reason("used") == "allowance_spent")
         with open_agent(copied, observer := MassObserver(0)) as agent:
             discard_copied_meter(agent.storage, observer)
-        assert ALLOWANCE_FILE_NAME in observer.lost_names
+            assert not Allowance(agent.storage, observer, lambda: 0.0, is_yearly=False).is_available
+        assert ADOPTED_FILE_NAME in observer.lost_names
         wait_until(lambda: cluster.client.get_status().version == 1)
 
         again = enroll_device(cluster, tmp_path / "again" / "used", 128)

@@ -15,7 +15,7 @@ from sparsefed.device.enrollment.exchange import load_renewal_record
 from sparsefed.device.enrollment.storage import EnrollmentStorage
 from sparsefed.device.meter import METER_FILE_NAME
 from sparsefed.device.observer import Observer
-from sparsefed.device.privacy.allowance import ALLOWANCE_FILE_NAME
+from sparsefed.device.privacy.allowance import ALLOWANCE_FILE_NAMES
 from sparsefed.device.privacy.guard import SITE_SHARING_FILE_NAME
 from sparsefed.device.state.anchors import ANCHOR_FILE_NAMES
 from sparsefed.device.state.budget import BUDGET_FILE_NAME
@@ -34,7 +34,7 @@ _TELEMETRY_FILE_NAMES = {"current-row", "history", "impact", "surges"}
 # Bytes and samples count across enrollments. The last five are here only if the enrollment is
 # read-only.
 _KEPT_FILE_NAMES = {
-    ALLOWANCE_FILE_NAME,
+    *ALLOWANCE_FILE_NAMES,
     METER_FILE_NAME,
     *ANCHOR_FILE_NAMES,
     ORIGIN_FILE_NAME,

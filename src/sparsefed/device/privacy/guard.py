@@ -67,7 +67,7 @@ class PrivacyGuard:
         self._allowance: Allowance | None = None
         if credential.privacy_epsilon is not None:
             is_yearly = credential.is_privacy_yearly
-            self._allowance = Allowance(storage, observer, host.get_uptime, is_yearly)
+            self._allowance = Allowance(storage, observer, host.get_uptime, is_yearly, site_storage)
 
     @property
     def shares_nothing(self) -> bool:

@@ -9,7 +9,9 @@ from dataclasses import dataclass, replace
 
 from sparsefed.device.state.storage import DirectoryStorage
 
-ANCHOR_FILE_NAMES = ("anchor", "anchor-1")
+ANCHOR_FILE_NAMES = ("anchor", "anchor-1", "privacy-anchor")
+ALLOWANCE_ANCHOR_INDEX = 2
+"""Of the anchor that dates the privacy allowance. The meter does not use it."""
 
 _SIZE_COUNT = 4_096
 

@@ -5,7 +5,12 @@ from pathlib import Path
 
 from sparsefed.device.meter import METER_FILE_NAME, load_meter_state, write_first_meter
 from sparsefed.device.observer import Observer
-from sparsefed.device.privacy.allowance import ALLOWANCE_FILE_NAME, write_first_allowance
+from sparsefed.device.privacy.allowance import (
+    ADOPTED_FILE_NAME,
+    ALLOWANCE_FILE_NAME,
+    COPY_CAUSE,
+    write_first_allowance,
+)
 from sparsefed.device.state.anchors import Anchor, is_anchor_current, touch_anchor
 from sparsefed.device.state.state_files import load_record, write_state
 from sparsefed.device.state.storage import DirectoryStorage
@@ -24,13 +29,15 @@ def prepare_first_meter(
 ) -> None:
     """Give a unit that is about to use its factory key an empty meter, if it has never sent."""
     directory, meter = storage.directory.parent, load_meter_state(storage, observer)
-    if meter and (directory / CREDENTIAL_FILE_NAME).exists():
+    has_credential = (directory / CREDENTIAL_FILE_NAME).exists()
+    if meter and has_credential:
         discard_copied_meter(storage, observer)
         if not (meter := load_meter_state(storage, observer)):  # It was another unit's.
             storage.delete(ORIGIN_FILE_NAME)
             (directory / _STARTED_FILE_NAME).unlink()
     if not meter and not _has_started(directory):
-        write_first_allowance(storage, bootstrap)
+        if not has_credential:  # The copied state may be this unit's own, with another key.
+            write_first_allowance(storage, bootstrap)
         write_first_meter(storage, bootstrap)
     discard_copied_meter(storage, observer)
 
@@ -38,7 +45,7 @@ def prepare_first_meter(
 def discard_copied_meter(storage: DirectoryStorage, observer: Observer) -> None:
     """Delete the meter unless this is the first start, or the meter is the last one saved.
 
-    The privacy allowance goes with it, because only the meter can show that the state is no copy.
+    An allowance that the agent has not adopted yet goes with it, because it has no own anchor.
     """
     enrollment_directory = storage.directory.parent
     origin = load_record(storage, ORIGIN_FILE_NAME, Anchor, observer)
@@ -51,7 +58,8 @@ def discard_copied_meter(storage: DirectoryStorage, observer: Observer) -> None:
     if meter and is_anchor_current(storage, meter.anchor or origin):
         return
     if (storage.directory / ALLOWANCE_FILE_NAME).exists():
-        observer.record_state_loss(ALLOWANCE_FILE_NAME, "it may be a copy, and counts as spent")
+        if not (storage.directory / ADOPTED_FILE_NAME).exists():
+            observer.record_state_loss(ALLOWANCE_FILE_NAME, COPY_CAUSE)
         storage.delete(ALLOWANCE_FILE_NAME)
     if meter:
         observer.record_state_loss(METER_FILE_NAME, "the state was replaced by a copy")
