@@ -4,6 +4,7 @@ import json
 import signal
 import subprocess
 import time
+from itertools import groupby
 
 import pytest
 
@@ -60,7 +61,8 @@ class Device:
         process.stdin.flush()
 
     def list_calls(self):
-        return self._calls_path.read_text().split()
+        """Omit the periodic repeats of a call."""
+        return [width for width, _ in groupby(self._calls_path.read_text().split())]
 
     def wait_for_width(self, width):
         wait_until(lambda: self.list_calls()[-1:] == [width])
@@ -92,6 +94,17 @@ def test_overload_between_rows_widens_and_sigterm_narrows(cluster, tmp_path, is_
         process.send_signal(signal.SIGTERM)
         assert (process.wait(), process.stdout.read()) == (0, "")
     assert device.list_calls() == ["narrow", "wide", "narrow"]
+
+
+def test_hangup_leaves_the_default_width(cluster, tmp_path):
+    device = Device(cluster, tmp_path)
+    command = ["env", "--default-signal=HUP", *device.command, "--samples", "-"]
+    with start_process(*command, stdin=subprocess.PIPE) as process:
+        device.send_samples(process, {10: 95})
+        device.wait_for_width("wide")
+        process.send_signal(signal.SIGHUP)
+        assert process.wait() == 128 + signal.SIGHUP
+    assert device.list_calls()[-1] == "narrow"
 
 
 def test_each_line_has_the_width_of_its_row(cluster, tmp_path):

@@ -72,8 +72,7 @@ def test_device_trains_and_keeps_its_model_offline_after_a_kill(cluster, command
     with start_process(*command) as device:
         assert read_line_until(device)["source"] == "regression"
         trained = read_line_until(device, lambda line: line["model_version"] >= 2)
-        process = psutil.Process(device.pid)
-        assert (process.nice(), process.num_threads()) == (19, 1)
+        assert psutil.Process(device.pid).nice() == psutil.Process().nice()
     assert trained["source"] == "model"
     assert 0 <= trained["forecast"] <= trained["upper_forecast"]
 
@@ -85,6 +84,26 @@ def test_device_trains_and_keeps_its_model_offline_after_a_kill(cluster, command
         assert (line["origin_timestamp"], line["source"]) == (timestamp, "model")
         device.terminate()
         assert device.wait() == 0
+
+
+TRAINING_PRIORITY_SCRIPT = """
+import os, sys
+from sparsefed.cli.main import main
+from sparsefed.forecasting.forecaster import Forecaster
+
+def print_priority(*_):
+    print(os.getpriority(os.PRIO_PROCESS, 0), len(os.listdir("/proc/self/task")), file=sys.stderr)
+    sys.exit(0)
+
+Forecaster.train = print_priority
+main(sys.argv[1:])
+"""
+
+
+def test_training_has_the_lowest_priority_and_only_one_further_thread(command):
+    arguments = [sys.executable, "-c", TRAINING_PRIORITY_SCRIPT, *command[len(SPARSEFED) :]]
+    result = subprocess.run(arguments, capture_output=True, text=True, check=True)
+    assert "19 3" in result.stderr.splitlines()  # With the main thread and the sampler's.
 
 
 def test_busy_device_forecasts_across_a_file_rotation(command, telemetry_path):

@@ -6,8 +6,10 @@ from pathlib import Path
 
 from sparsefed.access_point.forecast_file import ForecastFile
 from sparsefed.access_point.forecast_host import ForecastHost
+from sparsefed.access_point.low_priority_trainer import LowPriorityTrainer
 from sparsefed.access_point.output import TextOutput
 from sparsefed.access_point.row_feed import open_row_source
+from sparsefed.access_point.sampler import Sampler
 from sparsefed.device.agent import Agent
 from sparsefed.device.host import Host
 from sparsefed.device.models.added_model import ModelProvider
@@ -38,6 +40,7 @@ class AddedForecasters(ModelProvider):
     forecast_file: ForecastFile | None
     busy_path: Path | None
     false_alarms_per_day: float
+    sampler: Sampler
 
     def check_model(self, agent: Agent, manifest: Manifest) -> None:
         columns, telemetry = ForecasterConfig.from_manifest(manifest).columns, self.open_telemetry()
@@ -55,8 +58,9 @@ class AddedForecasters(ModelProvider):
             self.false_alarms_per_day,
             is_reopened=True,
             model_name=name,
+            sampler=self.sampler,
         )
-        return host.forecaster, host
+        return LowPriorityTrainer(host.forecaster), host
 
     def close_model(self, name: str) -> None:
         if self.forecast_file is not None:

@@ -3,12 +3,14 @@
 import random
 from collections.abc import Callable
 
+from sparsefed.access_point.width.widening_file import WideningFile
 from sparsefed.device.agent import Agent
 from sparsefed.device.host import Host
 from sparsefed.device.schedule import ContactSchedule
 from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.faults import DeviceFault
+from sparsefed.protocol.widening import Widening
 
 
 class FailedStartHost(Host):
@@ -29,6 +31,9 @@ class FailedStartHost(Host):
 
     def has_training_data(self) -> bool:
         return False
+
+    def record_widening(self, widening: Widening) -> None:
+        WideningFile(self._agent.storage, self._agent.observer).save_widening(widening)
 
     def sleep(self, seconds: float) -> None:
         agent = self._agent

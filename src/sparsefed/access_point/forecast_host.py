@@ -17,6 +17,7 @@ from sparsefed.access_point.impact_counter import ImpactCounter
 from sparsefed.access_point.output import TextOutput
 from sparsefed.access_point.paired_scorer import PairedScorer
 from sparsefed.access_point.row_feed import RowFeed, open_row_source
+from sparsefed.access_point.sampler import Sampler
 from sparsefed.access_point.surge_counter import SurgeCounter, get_last_finished_day
 from sparsefed.access_point.termination import defer_termination
 from sparsefed.access_point.width.control import WidthControl
@@ -39,6 +40,8 @@ from sparsefed.telemetry.read_options import ReadOptions
 from sparsefed.units import SECONDS_PER_DAY
 
 _POLL_INTERVAL_SECONDS = 0.5
+_IDLE_POLL_SECONDS = 1.0  # Between two polls of an agent that waits for its next contact.
+_POLL_TOLERANCE_SECONDS = 0.1
 _CALIBRATION_TIME_SHARE = 0.5
 _FLEET_THRESHOLD_SECONDS = 2 * SECONDS_PER_DAY  # An older one no longer holds the false alarm rate.
 
@@ -49,6 +52,7 @@ class ForecastHost(Host):
     `telemetry` is a CSV file or a source of samples.
     The device is busy while `busy_path` exists. Only the constructor and `load_state` raise errors.
     With `is_reopened`, a fault of the telemetry file is reported as it is while the agent runs.
+    From the end of the first backlog until `save_state`, `sampler` covers each late `poll`.
     """
 
     def __init__(
@@ -63,14 +67,19 @@ class ForecastHost(Host):
         is_reopened: bool = False,
         width_control: WidthControl | None = None,
         model_name: str = DEFAULT_MODEL_NAME,
+        sampler: Sampler | None = None,
     ) -> None:
+        self._sampler = sampler or Sampler()
+        self._lock = self._sampler.lock
+        self._read_deadline = math.inf  # From this uptime on, the sampler's thread reads.
         self._config = config = ForecasterConfig.from_manifest(agent.manifest)
         self._fault_log = FaultLog(self.get_uptime, model_name)
         row_source = open_row_source(telemetry, read_options, config.columns, agent.storage, self)
         row_limit = compute_row_limit(agent.credential.tier, len(config.columns))
-        self.source = source = RowFeed(
-            row_source, read_options, self, self._fault_log, row_limit, is_reopened
-        )
+        with self._lock:
+            self.source = source = RowFeed(
+                row_source, read_options, self, self._fault_log, row_limit, is_reopened
+            )
         self.forecaster = Forecaster(
             agent.manifest, source.get_telemetry, source.get_whole_target, row_limit
         )
@@ -131,7 +140,8 @@ class ForecastHost(Host):
         return max(round(self.source.get_telemetry().interval_seconds), 1)
 
     def get_faults(self) -> int:
-        return int(self._fault_log.get_faults())
+        with self._lock:
+            return int(self._fault_log.get_faults())
 
     def get_surge_counts(self) -> SurgeCounts | None:
         """Count again after each day, and with the first trained version."""
@@ -164,9 +174,9 @@ class ForecastHost(Host):
         self._threshold_expiry_uptime = self.get_uptime() + _FLEET_THRESHOLD_SECONDS
 
     def record_widening(self, widening: Widening) -> None:
-        if self._width_control is not None:
-            with self._record_errors(DeviceFault.OUTPUT, "store the widening policy"):
-                self._widening_file.save_widening(widening)
+        """Store it without a `width_control` too, because the next start can have one."""
+        with self._lock, self._record_errors(DeviceFault.OUTPUT, "store the widening policy"):
+            self._widening_file.save_widening(widening)
 
     def load_state(self) -> None:
         self._surge_counter.load_counts()
@@ -174,7 +184,11 @@ class ForecastHost(Host):
 
     def save_state(self) -> None:
         """Store what is not yet due for it, before a shutdown."""
-        self.source.save_history()
+        self._sampler.remove_callback(self._take_samples)
+        with self._record_errors(DeviceFault.OUTPUT, "store the widening policy"):
+            self._widening_file.retry_write()
+        with self._lock:
+            self.source.save_history()
         self._surge_counter.save_counts()
         self._impact_counter.save_counts()
 
@@ -209,8 +223,12 @@ class ForecastHost(Host):
 
     @defer_termination()
     def write_forecasts(self) -> None:
-        with self._record_errors(DeviceFault.INVALID_FILE, "read the telemetry"):
+        with self._lock, self._record_errors(DeviceFault.INVALID_FILE, "read the telemetry"):
             self.source.poll()
+            seconds = min(_IDLE_POLL_SECONDS, self._maximum_sleep_seconds)
+            self._read_deadline = self.get_uptime() + seconds + _POLL_TOLERANCE_SECONDS
+            if not self.source.has_backlog:
+                self._sampler.add_callback(self._take_samples)
         if self.get_uptime() > self._threshold_expiry_uptime:
             self.stream.fleet_threshold = None
         forecasts = []
@@ -221,13 +239,12 @@ class ForecastHost(Host):
             for record in records:
                 record["weights_version"] = self._model.published_version
         if (control := self._width_control) is not None:
-            with self._record_errors(DeviceFault.HOOK, "set the width"):
+            with self._lock, self._record_errors(DeviceFault.HOOK, "set the width"):
                 control.set_widening(self._widening_file.get_widening())
                 widths = control.record_rows(self.source, forecasts, self._config.horizon_steps)
                 for record, width in zip(records, widths, strict=True):
                     record["width"] = width
-                if error := control.poll_hook(self.source.has_backlog):
-                    self._fault_log.record_fault(DeviceFault.HOOK, error, error)
+                self._poll_hook(control, self.source.has_backlog)
         with self._record_errors(DeviceFault.OUTPUT, "write a forecast"):
             for record in records:
                 line = json.dumps(record) + "\n"
@@ -242,9 +259,30 @@ class ForecastHost(Host):
                 self._file.save_lines()
         with self._record_errors(DeviceFault.OUTPUT, "write forecasts to standard output"):
             self._output.flush()
-        self.source.confirm_forecasts()
+        with self._lock:
+            self.source.confirm_forecasts()
         if forecasts and self._model.is_training:
             trim_agent_heap()
+
+    def _take_samples(self) -> None:
+        """Runs on the sampler's thread. New rows stay pending until the next `poll`."""
+        if self.get_uptime() < self._read_deadline:
+            return
+        has_backlog = False
+        with self._record_errors(DeviceFault.INVALID_FILE, "read the telemetry"):
+            # Only a read without input shows that the newest sample has been read.
+            read_rows = self.source.row_source.read_rows
+            has_backlog = read_rows() and read_rows()
+        if (control := self._width_control) is not None:
+            with self._record_errors(DeviceFault.HOOK, "set the width"):
+                control.set_widening(self._widening_file.get_widening())
+                if not has_backlog:
+                    control.record_present_load(self.source)
+                self._poll_hook(control, has_backlog)
+
+    def _poll_hook(self, control: WidthControl, has_backlog: bool) -> None:
+        if error := control.poll_hook(has_backlog):
+            self._fault_log.record_fault(DeviceFault.HOOK, error, error)
 
     @contextmanager
     def _record_errors(self, kind: DeviceFault, action: str) -> Iterator[None]:
@@ -252,4 +290,5 @@ class ForecastHost(Host):
             yield
         except Exception as error:
             details = str(error) if isinstance(error, OSError) else traceback.format_exc()
-            self._fault_log.record_fault(kind, action, f"cannot {action}: {details}")
+            with self._lock:
+                self._fault_log.record_fault(kind, action, f"cannot {action}: {details}")

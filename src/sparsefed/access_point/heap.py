@@ -1,6 +1,7 @@
 """What keeps an agent's process within the memory of its tier."""
 
 import gc
+import threading
 
 from sparsefed.device.allocation import C_LIBRARY, trim_heap, trim_heap_before_allocations
 from sparsefed.forecasting.features import HISTORY_ROW_COUNT
@@ -8,6 +9,8 @@ from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.tiers import TIERS
 
 _M_MMAP_THRESHOLD = -3  # From glibc's malloc.h.
+_M_ARENA_MAX = -8
+_THREAD_STACK_BYTES = 2 << 20
 _MMAP_THRESHOLD_BYTES = 96 << 10  # Below all columns of a fit's rows, and above one in float64.
 _SMALLEST_TIER_CELL_COUNT = 40_320
 _SPARE_WEIGHT_COUNT = 500_000
@@ -22,6 +25,16 @@ def limit_heap_growth(tier: int) -> None:
     trim_heap_before_allocations()
     if tier == TIERS[0] and (set_option := getattr(C_LIBRARY, "mallopt", None)):
         set_option(_M_MMAP_THRESHOLD, _MMAP_THRESHOLD_BYTES)
+
+
+def limit_thread_memory() -> None:
+    """Call this before the first thread starts.
+
+    glibc would give each thread its own heap, and a stack of 8 MB that counts toward RLIMIT_DATA.
+    """
+    threading.stack_size(_THREAD_STACK_BYTES)
+    if set_option := getattr(C_LIBRARY, "mallopt", None):
+        set_option(_M_ARENA_MAX, 1)
 
 
 def compute_row_limit(tier: int, column_count: int) -> int:

@@ -4,7 +4,6 @@ import argparse
 import contextlib
 import logging
 import os
-import signal
 import sys
 from collections.abc import Callable
 from dataclasses import fields
@@ -15,9 +14,12 @@ from sparsefed.access_point.added_forecasters import AddedForecasters
 from sparsefed.access_point.failed_start import FailedStartHost
 from sparsefed.access_point.forecast_file import ForecastFile
 from sparsefed.access_point.forecast_host import ForecastHost
-from sparsefed.access_point.heap import collect_garbage, limit_heap_growth
+from sparsefed.access_point.heap import collect_garbage, limit_heap_growth, limit_thread_memory
+from sparsefed.access_point.low_priority_trainer import LowPriorityTrainer
 from sparsefed.access_point.output import NonBlockingOutput
 from sparsefed.access_point.row_feed import open_row_source
+from sparsefed.access_point.sampler import Sampler
+from sparsefed.access_point.termination import install_termination_handlers
 from sparsefed.cli.telemetry_options import add_read_arguments, get_read_options, split_names
 from sparsefed.cli.width_options import add_width_arguments, open_width_control
 from sparsefed.device.agent import Agent
@@ -43,7 +45,6 @@ from sparsefed.samples.sample import (
 )
 from sparsefed.telemetry.read_options import DEFAULT_READ_OPTIONS, ReadOptions
 
-_LOWEST_PRIORITY = 19
 _PROXY_VARIABLE = "SPARSEFED_PROXY"
 _SCHEMA_OPTION_NAMES = ("interval_seconds", "counter_columns", "gauge_columns")
 
@@ -119,11 +120,12 @@ def run_command(arguments: argparse.Namespace) -> int:
         )
     proxy = Proxy(arguments.proxy) if arguments.proxy else None
     _configure_logging()
-    os.setpriority(os.PRIO_PROCESS, 0, _LOWEST_PRIORITY)
+    limit_thread_memory()
     # The saved state is valid at every instant, so any operation may be interrupted.
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+    install_termination_handlers()
     options, output = get_read_options(arguments), NonBlockingOutput(sys.stdout)
     telemetry, has_started = _open_telemetry(arguments, options), False
+    sampler = Sampler()
 
     def check_model(agent: Agent, manifest: Manifest) -> None:
         columns = ForecasterConfig.from_manifest(manifest).columns
@@ -144,6 +146,7 @@ def run_command(arguments: argparse.Namespace) -> int:
                 arguments.false_alarms_per_day,
                 is_reopened=has_started,
                 width_control=width_control,
+                sampler=sampler,
             )
         except InputError as error:
             return FailedStartHost(agent, error, partial(check_model, agent))
@@ -151,11 +154,10 @@ def run_command(arguments: argparse.Namespace) -> int:
         return host
 
     def open_added_telemetry() -> Path | SampleSource:
-        return (
-            telemetry.create_copy()
-            if isinstance(telemetry, SampleStream)
-            else _open_telemetry(arguments, options)
-        )
+        if not isinstance(telemetry, SampleStream):
+            return _open_telemetry(arguments, options)
+        with sampler.lock:
+            return telemetry.create_copy()
 
     models = AddedForecasters(
         open_added_telemetry,
@@ -164,8 +166,9 @@ def run_command(arguments: argparse.Namespace) -> int:
         forecast_file if arguments.all_models else None,
         arguments.busy_file,
         arguments.false_alarms_per_day,
+        sampler,
     )
-    with open_width_control(arguments) as width_control:
+    with open_width_control(arguments) as width_control, sampler:
         while True:
             with contextlib.suppress(EnrollmentChanged):
                 _run_device(arguments.enrollment_directory, create_host, proxy, models)
@@ -205,7 +208,7 @@ def _run_device(
         if isinstance(host, FailedStartHost):
             run_agent(agent, host, host, proxy)
         try:
-            run_agent(agent, host.forecaster, host, proxy, models)
+            run_agent(agent, LowPriorityTrainer(host.forecaster), host, proxy, models)
         finally:
             host.save_state()
 

@@ -12,6 +12,7 @@ from pathlib import Path
 from sparsefed.access_point.width.control import WidthControl
 from sparsefed.access_point.width.decision import DEFAULT_HOLD_ROW_COUNT, Width, WidthPolicy
 from sparsefed.access_point.width.hook import DEFAULT_TIMEOUT_SECONDS, HookRunner
+from sparsefed.access_point.width.link_monitor import LinkMonitor
 from sparsefed.device.host import Host
 from sparsefed.errors import InputError
 
@@ -37,7 +38,7 @@ def add_width_arguments(parser: argparse.ArgumentParser) -> None:
     group.add_argument(
         "--on-change",
         metavar="PROGRAM",
-        help="run this, without a shell, with the argument wide or narrow",
+        help="run this, without a shell, with the argument wide or narrow; calls are repeated",
     )
     group.add_argument(
         "--minimum-hold-seconds",
@@ -48,7 +49,7 @@ def add_width_arguments(parser: argparse.ArgumentParser) -> None:
     group.add_argument(
         "--default-width",
         choices=list(map(str, Width)),
-        help=f"the width without samples and after SIGTERM (default: {Width.NARROW})",
+        help=f"the width without samples and at the exit (default: {Width.NARROW})",
     )
     group.add_argument(
         "--hook-timeout-seconds",
@@ -68,8 +69,9 @@ def open_width_control(arguments: argparse.Namespace) -> Iterator[WidthControl |
     default_width, get_uptime = Width(arguments.default_width or Width.NARROW), Host().get_uptime
     policy = WidthPolicy(arguments.capacity, arguments.minimum_hold_seconds, default_width)
     timeout_seconds = arguments.hook_timeout_seconds or DEFAULT_TIMEOUT_SECONDS
+    link_monitor = LinkMonitor(arguments.interface or (), arguments.hostapd_directory)
     hook = (
-        HookRunner(arguments.on_change, get_uptime, timeout_seconds)
+        HookRunner(arguments.on_change, get_uptime, timeout_seconds, link_monitor.detect_restart)
         if arguments.on_change
         else None
     )
@@ -77,7 +79,7 @@ def open_width_control(arguments: argparse.Namespace) -> Iterator[WidthControl |
     try:
         yield control
     finally:
-        # A repeated SIGTERM must not skip the last call. SIG_IGN would be inherited by the program.
+        # A further signal must not skip the last call. SIG_IGN would be inherited by the program.
         handler = signal.signal(signal.SIGTERM, lambda *_: None)
         if error := control.close():
             _logger.warning("fault hook: %s", error)

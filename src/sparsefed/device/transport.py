@@ -279,7 +279,9 @@ class Transport:
         meter.require_bytes(wire_bytes)
         gateway = self.router.select_endpoint(host.get_uptime())
         endpoint = self._proxy.endpoint if self._proxy else gateway
-        family, address = self.router.resolve_endpoint(endpoint, meter, host.get_uptime())
+        family, address = self.router.resolve_endpoint(
+            endpoint, meter, host.get_uptime(), host.poll
+        )
         timeouts = self._timeouts
         if self._spare_address_count >= _SPARE_ADDRESS_COUNT and self._proxy is None:
             timeouts = timeouts._replace(minimum_seconds=_SPARE_HANDSHAKE_SECONDS)

@@ -71,13 +71,19 @@ class WidthControl:
         is_past = self._is_starting and feed.has_backlog and feed.row_source.has_past
         self._is_replaying = is_past and _has_old_rows(telemetry)
         if not feed.has_backlog:  # The newest sample follows every finished row.
-            self._decision.record_load(uptime, feed.row_source.pop_present_load(), interval)
+            self.record_present_load(feed)
             # The rows that a source has at the start can be of any age.
             if self._is_starting and self._last_origin and _has_old_rows(telemetry):
                 self._decision.expire_load(uptime)
             self._is_starting = False
         width = self._decision.get_width(uptime) or self.policy.default_width
         return [widths.get(each.origin_timestamp) or width for each in forecasts]
+
+    def record_present_load(self, feed: RowFeed) -> None:
+        """The sampler's thread also calls this, before the finished rows have their forecasts."""
+        source = feed.row_source
+        load = source.pop_present_load()
+        self._decision.record_load(self._get_uptime(), load, source.interval_seconds)
 
     def poll_hook(self, has_backlog: bool) -> str | None:
         """Move the link toward the decided width. Return the hook's error, if it has one."""

@@ -1,9 +1,12 @@
 """Runs the firmware's program that sets the width, without ever waiting for it.
 
 Theory of operation. At most one call runs. `poll` reaps it, or kills its process group at the
-timeout, and then starts a call if the link does not have the requested width. Only the newest
-request counts, so a slow program skips widths. After a failed call the link's width is unknown.
-The call is repeated after each of `_RETRY_DELAYS_SECONDS`, and then only for another width.
+timeout, and then starts a call if the requested width has changed. Only the newest request counts,
+so a slow program skips widths.
+
+The runner cannot read the link's width, and anything can reset it. So it repeats the last call:
+after a failure with the delays `_RETRY_DELAYS_SECONDS`, of which the last recurs without a limit;
+after a success every `REPEAT_INTERVAL_SECONDS`; and at once when the radio has restarted.
 """
 
 import errno
@@ -17,9 +20,10 @@ from contextlib import suppress
 from sparsefed.access_point.width.decision import Width
 
 DEFAULT_TIMEOUT_SECONDS = 10.0
+REPEAT_INTERVAL_SECONDS = 45.0
 
 _RETRY_DELAYS_SECONDS = (1.0, 4.0, 16.0)
-_FINAL_WAIT_SECONDS = 1.0
+_KILL_WAIT_SECONDS = 1.0
 _WAIT_STEP_SECONDS = 0.02
 _SCRIPT_HINT = ". A script needs a first line such as #!/bin/sh, and no Windows line endings"
 # Standard input can be the samples, and standard output has only forecasts.
@@ -34,6 +38,7 @@ class HookRunner:
         program: str,
         get_uptime: Callable[[], float],
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+        detect_restart: Callable[[], bool] = lambda: False,
     ) -> None:
         self.error: str | None = None
         """Why the last call has failed, until one succeeds."""
@@ -42,12 +47,14 @@ class HookRunner:
             get_uptime,
             timeout_seconds,
         )
+        self._detect_restart = detect_restart
         # A parent that ignores SIGCHLD passes that on, and the kernel would discard exit statuses.
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         self._process_id: int | None = None
         self._width: Width | None = None  # Of the last call.
+        self._logged_width: Width | None = None
         self._failure_count = 0
-        self._deadline = 0.0  # The timeout of the running call, or the time of the next retry.
+        self._deadline = 0.0  # The timeout of the running call, or the time of the next one.
 
     def poll(self, width: Width) -> None:
         """Move the link toward `width`."""
@@ -55,16 +62,20 @@ class HookRunner:
             if not _wait_for_exit(self._process_id, 0) and self._get_uptime() < self._deadline:
                 return
             self._finish_call(self._process_id, 0)
-        has_retry = self.error is not None and self._failure_count <= len(_RETRY_DELAYS_SECONDS)
-        if width != self._width or (has_retry and self._get_uptime() >= self._deadline):
+        if has_restarted := self._detect_restart():
+            self._failure_count = 0  # hostapd needs a moment until it accepts a switch.
+        if has_restarted or width != self._width or self._get_uptime() >= self._deadline:
             self._start_call(width)
 
     def close(self, width: Width) -> None:
-        """Set `width` before the agent exits, with one attempt."""
+        """Set `width` before the agent exits, with one attempt.
+
+        A running call gets its whole timeout: a kill would not cancel a switch that it has begun.
+        """
+        is_running_for_width = self._process_id is not None and width == self._width
         if self._process_id is not None:
-            seconds = self._timeout_seconds if width == self._width else _FINAL_WAIT_SECONDS
-            self._finish_call(self._process_id, min(seconds, self._deadline - self._get_uptime()))
-        if width != self._width or self.error is not None:
+            self._finish_call(self._process_id, self._deadline - self._get_uptime())
+        if not is_running_for_width or self.error is not None:
             self._start_call(width)
         if self._process_id is not None:
             self._finish_call(self._process_id, self._timeout_seconds)
@@ -93,7 +104,7 @@ class HookRunner:
         if not _wait_for_exit(process_id, wait_seconds):
             with suppress(OSError):
                 os.killpg(process_id, signal.SIGKILL)
-            if _wait_for_exit(process_id, _FINAL_WAIT_SECONDS):  # It can be stuck in a driver.
+            if _wait_for_exit(process_id, _KILL_WAIT_SECONDS):  # It can be stuck in a driver.
                 os.waitpid(process_id, 0)
             self._record_failure(
                 f"did not exit in time ({self._timeout_seconds:g} s), and was killed"
@@ -103,8 +114,10 @@ class HookRunner:
                 f"exited with status {status}" if status > 0 else f"got signal {-status}"
             )
         else:
-            self.error = None
-            _logger.info("width %s", self._width)
+            if self.error is not None or self._width != self._logged_width:
+                _logger.info("width %s", self._width)
+            self.error, self._failure_count, self._logged_width = None, 0, self._width
+            self._deadline = self._get_uptime() + REPEAT_INTERVAL_SECONDS
 
     def _record_failure(self, cause: str) -> None:
         self.error = f"{self._program} {self._width} {cause}"

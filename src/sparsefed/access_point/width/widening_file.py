@@ -34,6 +34,11 @@ class WideningFile:
             write_state(self._storage, _FILE_NAME, _WideningRecord(WIDENINGS.index(widening)))
             self._stored_widening = widening
 
+    def retry_write(self) -> None:
+        """Store the received widening, if `save_widening` has failed to. Raises OSError."""
+        if self._received_widening is not None:
+            self.save_widening(self._received_widening)
+
     def _load_widening(self) -> Widening | None:
         if self._stored_widening is None:
             with suppress(OSError):

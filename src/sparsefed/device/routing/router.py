@@ -2,11 +2,12 @@
 
 import socket
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 from sparsefed.device.meter import WireMeter
 from sparsefed.device.routing.failover import Failover, ItemT
+from sparsefed.device.routing.name_lookup import look_up_addresses
 from sparsefed.errors import InputError
 from sparsefed.protocol.addresses import Endpoint, parse_address
 
@@ -76,15 +77,22 @@ class Router:
         return _NAME_LOOKUP_BYTES if endpoint.is_name and self._needs_lookup(endpoint) else 0
 
     def resolve_endpoint(
-        self, endpoint: Endpoint, meter: WireMeter, uptime: float
+        self,
+        endpoint: Endpoint,
+        meter: WireMeter,
+        uptime: float,
+        poll: Callable[[], None] = lambda: None,
     ) -> SocketAddress:
-        """A name is looked up again when each of its IP addresses has failed."""
+        """A name is looked up again when each of its IP addresses has failed.
+
+        `poll` is called during the wait for the name servers.
+        """
         if self._needs_lookup(endpoint):
             if endpoint.is_name:
                 # The resolver has its own socket, so its packets get a fixed charge.
                 meter.reserve(_NAME_LOOKUP_BYTES)
                 meter.commit_bytes(_NAME_LOOKUP_BYTES)
-            results = socket.getaddrinfo(endpoint.host, endpoint.port, type=socket.SOCK_STREAM)
+            results = look_up_addresses(endpoint, poll)
             addresses = [SocketAddress(family, address) for family, _, _, _, address in results]
             # The resolver puts a family first that the device has a route for.
             preferred = sorted(item for item in addresses if item.family == addresses[0].family)
