@@ -5,6 +5,7 @@ import os
 import subprocess
 import sys
 import tempfile
+import time
 from contextlib import closing
 from pathlib import Path
 
@@ -44,7 +45,35 @@ def test_tc_hook_sets_each_rate():
     assert "SPARSEFED_WIDE_RATE" in run_hook(HOOK_DIRECTORY / "set-tc-rate", "wide").stderr
 
 
-def switch_channel(width, frequency, present_mhz, switch_reply="OK\n", **variables):
+@pytest.mark.parametrize(
+    ("qdiscs", "expected"),
+    [
+        (["root handle 1: htb"], [("tbf", "2:")]),
+        (["root handle 2: htb"], [("tbf", "1:")]),
+        (
+            ["root handle 7: tbf rate 1mbit burst 9kb limit 9kb", "parent 7:1 handle 1: pfifo"],
+            [("tbf", "7:"), ("pfifo", "1:")],
+        ),
+    ],
+)
+def test_tc_hook_replaces_any_other_root_and_keeps_a_tbf(qdiscs, expected):
+    def list_qdiscs():
+        enter_new_namespace()
+        create_link()
+        for qdisc in qdiscs:
+            subprocess.run(f"tc qdisc add dev ap0 {qdisc}".split(), check=True)
+        for _ in range(2):
+            variables = {"TC_INTERFACE": "ap0", "WIDE_RATE": "80mbit"}
+            assert run_hook(HOOK_DIRECTORY / "set-tc-rate", "wide", **variables).returncode == 0
+        return json.loads(subprocess.check_output(["tc", "-j", "qdisc", "show", "dev", "ap0"]))
+
+    require_namespaces()
+    result = run_in_thread(list_qdiscs)
+    assert [(qdisc["kind"], qdisc["handle"]) for qdisc in result] == expected
+    assert result[0]["options"]["rate"] == 10**7
+
+
+def switch_channel(width, frequency, present_mhz, switch_reply="OK\n", status="", **variables):
     """Return the result of the hook, and the arguments of its switches."""
     widths = [present_mhz]
 
@@ -55,6 +84,7 @@ def switch_channel(width, frequency, present_mhz, switch_reply="OK\n", **variabl
         return (
             f"state=ENABLED\nfreq={frequency}\nsecondary_channel={int(widths[-1] > 20)}\n"
             f"ieee80211n=1\nieee80211ac=1\nieee80211ax=0\nvht_oper_chwidth={int(widths[-1] > 40)}\n"
+            f"{status}"
         )
 
     with (
@@ -91,6 +121,30 @@ def test_channel_without_a_safe_wide_block_is_not_switched(frequency):
     result, switches = switch_channel("wide", frequency, 20)
     assert (result.returncode, switches) == (1, [])
     assert f"{frequency} MHz is not on channel" in result.stderr
+
+
+def test_switch_keeps_wifi_7():
+    _, switches = switch_channel("narrow", 5200, 80, status="ieee80211ax=1\nieee80211be=1\n")
+    assert switches == ["5200 center_freq1=5200 bandwidth=20 ht vht he eht"]
+
+
+def test_hook_waits_for_the_announcements_of_a_long_beacon_interval():
+    start = time.monotonic()
+    result, [switch] = switch_channel("wide", 5180, 20, status="beacon_int=1000\n")
+    assert (result.returncode, switch.split()[:2]) == (0, ["CHAN_SWITCH", "3"])
+    assert time.monotonic() - start >= 3 * 1.024  # No load can shorten the wait.
+
+
+@pytest.mark.parametrize(
+    ("width", "present_mhz", "status", "cause"),
+    [
+        ("narrow", 80, "punct_bitmap=0x4\n", "punct_bitmap"),
+        ("wide", 20, "ieee80211ac=0\n", "needs"),
+    ],
+)
+def test_switch_that_would_change_more_than_the_width_is_refused(width, present_mhz, status, cause):
+    result, switches = switch_channel(width, 5180, present_mhz, status=status)
+    assert (result.returncode, switches, cause in result.stderr) == (1, [], True)
 
 
 def test_refused_switch_fails():
