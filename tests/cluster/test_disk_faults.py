@@ -1,10 +1,13 @@
 """Acknowledged updates survive faults of the disks that hold them. Each test ends in the audit."""
 
+import os
 import resource
-from contextlib import contextmanager
+import signal
+from contextlib import ExitStack, contextmanager
 
 import pytest
 
+from sparsefed.operations.client import OperatorClient
 from sparsefed.storage.blob_directory import BlobDirectory
 from tests.support.polling import wait_until
 from tests.support.scripted_fleet import run_fleet
@@ -70,16 +73,38 @@ def test_corrupt_blobs_on_two_nodes_are_repaired_at_start(tmp_path):
         fleet.finish_round()
 
 
-def test_leader_with_a_full_disk_does_not_stop_training_and_recovers(tmp_path):
+def move_leadership(cluster, name):
+    """Pause the other nodes' controllers until the node `name` holds the lease."""
+    config = cluster.config
+    process_ids = [n.get_process_id("controller") for n in cluster.nodes.values() if n.name != name]
+    client = OperatorClient(
+        [config.get_node(name).operator_address],
+        config.load_authority("operator"),
+        config.load_operator_token(),
+    )
+    with client, ExitStack() as stack:
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGSTOP)
+            stack.callback(os.kill, process_id, signal.SIGCONT)
+        wait_until(lambda: client.get_status().leader == name)
+    cluster.wait_until_ready()
+
+
+@pytest.mark.parametrize("leader_name", ["node0", "node1", "node2"])
+def test_leader_with_a_full_disk_does_not_stop_training_and_recovers(tmp_path, leader_name):
     with run_audited_fleet(tmp_path) as fleet:
         nodes = fleet.cluster.nodes
-        full_node = nodes[fleet.client.get_status().leader]
+        full_node = nodes[leader_name]
         healthy_node = next(node for node in nodes.values() if node is not full_node)
         stage_updates(fleet)
+        move_leadership(fleet.cluster, leader_name)
         full_node.limit_file_size(0)
         wait_until(lambda: full_node.get_process_id("etcd") is None)
         fleet.finish_round()
-        stage_updates(fleet)
+        # The full node answers 503, on which an agent tries its next address.
+        wait_until(lambda: fleet.cluster.get_unready_reason(leader_name))
+        fleet.cluster.wait_until_ready(names=[healthy_node.name])
+        stage_updates(fleet, healthy_node.name)
         fleet.finish_round()
 
         full_node.limit_file_size(resource.RLIM_INFINITY)
