@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Installs the lowest version of each dependency that pyproject.toml allows into a temporary
-# environment, and runs tests that use all of them. Needs `make install`.
+# environment, and runs tests that use all of them. The agent allows a lower NumPy than the
+# coordinator, so its tests follow with that one. Needs `make install`.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -10,7 +11,7 @@ trap 'rm -rf "$environment"' EXIT
 ln -s "$PWD/.venv/bin/etcd" "$environment/bin/"
 
 {
-    sed -En 's/.*"([a-z0-9-]+)(\[.*\])?>=([0-9.]+)".*/\1==\3/p' pyproject.toml
+    sed -En '/^dependencies/! s/.*"([a-z0-9-]+)(\[.*\])?>=([0-9.]+)".*/\1==\3/p' pyproject.toml
     grep -E '^(hypothesis|pytest)' requirements.lock
 } > "$environment/constraints.txt"
 "$environment/bin/pip" install --quiet --disable-pip-version-check --no-compile \
@@ -25,3 +26,12 @@ ln -s "$PWD/.venv/bin/etcd" "$environment/bin/"
     tests/operations/test_control.py::test_export_holds_the_published_weights_of_each_width \
     tests/operations/test_status.py::test_diagnosis_names_the_cause \
     tests/simulation/test_simulate_command.py
+
+agent_numpy=$(sed -En 's/^dependencies.*"numpy>=([0-9.]+)".*/numpy==\1/p' pyproject.toml)
+"$environment/bin/pip" install --quiet --disable-pip-version-check --no-compile "$agent_numpy"
+"$environment/bin/pytest" --numprocesses 2 --quiet -p no:cacheprovider --maximum-duration 3 \
+    tests/compression tests/model/test_weights.py tests/samples/test_{csv_rows,json_lines}.py \
+    tests/forecasting/test_{forecaster,guard,network,quantiles}.py \
+    tests/access_point/test_forecast_host.py tests/device/test_randomizer.py
+"$environment/bin/pytest" --quiet -p no:cacheprovider \
+    tests/device/test_command.py::test_device_trains_and_keeps_its_model_offline_after_a_kill

@@ -97,7 +97,9 @@ def main(argv: Sequence[str] | None = None) -> int:
             "pip install 'sparsefed[coordinator]'"
         )
         if error.name == "numpy":
-            message = "NumPy 2.1 or later is not installed; OpenWrt has none for soft-float targets"
+            message = (
+                "NumPy 1.26.4 or later is not installed; OpenWrt has none for soft-float targets"
+            )
     except UnicodeEncodeError as error:
         # Python decodes an argument's invalid bytes as surrogates, which only a path accepts.
         if error.encoding != "utf-8" or not any(error.object in text for text in command_line):

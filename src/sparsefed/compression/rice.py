@@ -19,6 +19,10 @@ from sparsefed.compression.varint import ByteReader, CodecError, encode_varint
 
 PARAMETER_LIMIT = 32
 
+_BYTE_BIT_COUNTS = np.array([value.bit_count() for value in range(256)], np.uint8)
+# NumPy 1.26 has only the slower lookup.
+_count_bits = getattr(np, "bitwise_count", _BYTE_BIT_COUNTS.__getitem__)
+
 
 def count_packed_bytes(bit_count: int) -> int:
     return (bit_count + 7) // 8
@@ -79,7 +83,7 @@ class RiceSequence(NamedTuple):
         plane_length = count_packed_bytes(count)
         code = data[planes_offset:stop_offset]
         part_offsets = range(0, unary_offset - planes_offset + 1, plane_length)
-        bit_counts = np.add.reduceat(np.bitwise_count(code), part_offsets, dtype=np.uint32).tolist()
+        bit_counts = np.add.reduceat(_count_bits(code), part_offsets, dtype=np.uint32).tolist()
         last_byte = code.item(-1)
         if bit_counts[parameter] != count or last_byte == 0:
             raise CodecError(f"the Rice code at byte {planes_offset} does not hold {count} values")

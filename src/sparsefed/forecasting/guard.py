@@ -195,10 +195,18 @@ def _stack_shares(guards: Sequence[Guard], dtype: type[np.floating]) -> NDArray[
     return np.array([row + (0.0,) * (count - len(row)) for row in rows], dtype)
 
 
+def _compute_dot_products(first: _Matrix, second: _Matrix) -> _Matrix:
+    """Along the last axis, like `np.vecdot`, which NumPy 1.26 lacks."""
+    products: _Matrix = (first[..., None, :] @ second[..., None])[..., 0, 0]
+    return products
+
+
 def _compute_trusts(weights: _Matrix, errors: _Matrix, base_errors: _Matrix) -> list[float]:
     """Return for each row of `weights` 1, or less if `errors` would harm `base_errors`."""
     trusts = _compute_share_factors(weights, (errors + base_errors) / 2, base_errors)
-    sums, base_sums = (np.vecdot(weights, np.square(x)) + 1e-30 for x in (errors, base_errors))
+    sums, base_sums = (
+        _compute_dot_products(weights, np.square(x)) + 1e-30 for x in (errors, base_errors)
+    )
     return list((trusts / np.maximum(sums / base_sums / BRANCH_TOLERANCE, 1) ** 2).tolist())
 
 

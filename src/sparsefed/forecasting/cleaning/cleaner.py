@@ -205,7 +205,7 @@ def _convert_units(column: Floats, features: list[Floats], rows_per_day: int) ->
             rows = rows[:start]
         else:
             rows, factor = rows[start:stop], np.nan if start else 1 / factor
-        products = column[rows] * np.float64(factor)
+        products = np.multiply(column[rows], factor, dtype=np.float64)
         column[rows] = np.where(np.abs(products) < np.finfo(np.float32).max, products, np.nan)
         yield DeviceFault.UNIT_CHANGE if is_fault else None, rows
 
