@@ -19,6 +19,7 @@ _LONG_DOTTED_KEY = re.compile(
     r"""(?:\.[ \t]*+(?:[\w-]++|"(?:[^"\\\n]|\\.)*+"|'[^'\n]*+')[ \t]*+)"""
     f"{{{MAXIMUM_KEY_PART_COUNT}}}"
 )
+_CHUNK_LENGTH = 1 << 16
 _DEPTH_MESSAGE = f"values are nested more than {MAXIMUM_DEPTH} levels deep"
 
 
@@ -26,7 +27,10 @@ def read_text(path: Path, maximum_bytes: int = MAXIMUM_JSON_BYTES) -> str:
     """Return the content of a UTF-8 file, without its byte-order mark."""
     try:
         with path.open(encoding="utf-8-sig") as file:
-            text = file.read(maximum_bytes + 1)
+            # One read of `maximum_bytes` would allocate that many, however short the file is.
+            text = ""
+            while len(text) <= maximum_bytes and (chunk := file.read(_CHUNK_LENGTH)):
+                text += chunk
     except UnicodeDecodeError as error:
         raise InputError(f"{path} is not UTF-8 text; save it as UTF-8") from error
     if len(text) > maximum_bytes:
