@@ -84,8 +84,12 @@ class Reporter:
 
     def receive_threshold(self, reply: Reply) -> None:
         self._host.record_surge_threshold(decode_threshold(reply.surge_threshold))
-        if reply.identity is None:  # A reply with an identity has no settings.
-            self._host.record_widening(decode_widening(reply.widening))
+        self._host.record_widening(decode_widening(reply.widening))
+
+    def receive_emergency_stop(self, reply: Reply) -> None:
+        """Any reply can turn widening off, but only that to a check-in turns it on again."""
+        if decode_widening(reply.widening) == "off":
+            self._host.record_widening("off")
 
     def _create_scorer(self) -> Scorer | None:
         if measure_errors := getattr(self._trainer, "measure_squared_errors", None):

@@ -46,6 +46,7 @@ from sparsefed.protocol.models import (
     compute_model_checksum,
     compute_name_checksum,
 )
+from sparsefed.protocol.widening import Widening
 
 _FILE_NAME = "added-models"
 # Two replies name the same time with an error of up to their round trips.
@@ -290,6 +291,7 @@ class ModelGroup(Peers):
         group_host = _GroupHost(host, self.poll)
         if task.model is not None:
             group_host.check_model = task.model.check_model
+            group_host.record_widening = self._forward_emergency_stop
 
         def start_steps() -> Iterator[float]:
             host.load_state()
@@ -298,6 +300,11 @@ class ModelGroup(Peers):
 
         task.steps = generate_steps(start_steps, host)
         task.resume_uptime = next(task.steps)
+
+    def _forward_emergency_stop(self, widening: Widening) -> None:
+        """The default model sets the width. Only its replies know the device's control group."""
+        if widening == "off":
+            self._host.record_widening(widening)
 
     def _close_model(self, model_id: int) -> None:
         task, self._current = self._added.pop(model_id), self._default
@@ -319,6 +326,7 @@ class _GroupHost:
     """One model's host, whose `poll` reaches the hosts of all models."""
 
     check_model: Callable[[Manifest], None]
+    record_widening: Callable[[Widening], None]
 
     def __init__(self, host: Host, poll: Callable[[], None]) -> None:
         self._host = host
