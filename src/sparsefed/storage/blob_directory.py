@@ -98,7 +98,8 @@ class BlobDirectory:
             with self.get_path(key).open("rb") as file:
                 yield file
         except OSError as error:
-            raise BlobUnavailableError(f"cannot read blob {key}: {error.strerror}") from error
+            message = f"cannot read blob {self.get_path(key)}: {error.strerror}"
+            raise BlobUnavailableError(message) from error
 
     def _check_digest(self, key: str, digest: str) -> None:
         if not key.endswith(digest):

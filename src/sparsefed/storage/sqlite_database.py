@@ -1,8 +1,10 @@
 """The schema of a single node's SQLite file, and the checks that show damage or lost commits."""
 
 import os
+import shutil
 import sqlite3
-from collections.abc import Iterator
+import tempfile
+from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
@@ -48,6 +50,17 @@ VALUE_COLUMN = "CAST(ifnull(value, '') AS BLOB)"
 _TRANSIENT_ERROR_NAMES = tuple(
     f"SQLITE_{name}" for name in ("BUSY", "LOCKED", "FULL", "IOERR", "CANTOPEN", "PROTOCOL", "PERM")
 )
+# SQLite reports a read that fails with EIO as CORRUPT. A read-only file system and a flipped bit in
+# the header both give READONLY.
+_AMBIGUOUS_ERROR_NAMES = ("SQLITE_CORRUPT", "SQLITE_READONLY")
+
+
+class SuspectedCorruptionError(CorruptMetadataError):
+    """SQLite gives this result for a damaged file, but also for an intact one on a failing disk."""
+
+    def __init__(self, path: Path, detail: str) -> None:
+        super().__init__(f"{path} is corrupt or cannot be accessed ({detail})")
+        self.detail = detail
 
 
 @contextmanager
@@ -60,10 +73,13 @@ def convert_errors(path: Path) -> Iterator[None]:
     except sqlite3.ProgrammingError:
         raise
     except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
-        if getattr(error, "sqlite_errorname", "").startswith(_TRANSIENT_ERROR_NAMES):
+        name = getattr(error, "sqlite_errorname", "")
+        if name.startswith(_TRANSIENT_ERROR_NAMES):
             raise MetadataUnavailableError(f"{path}: {error}") from error
-        # The message can quote many lines of a damaged schema.
-        raise CorruptMetadataError(f"{path} is corrupt ({str(error)[:80]!r})") from error
+        detail = repr(str(error)[:80])  # The message can quote many lines of a damaged schema.
+        if name.startswith(_AMBIGUOUS_ERROR_NAMES):
+            raise SuspectedCorruptionError(path, detail) from error
+        raise CorruptMetadataError(f"{path} is corrupt ({detail})") from error
 
 
 def restrict_file_modes(path: Path) -> None:
@@ -123,8 +139,28 @@ def check_database(path: Path) -> None:
         _check_history(connection, path)
         (result,) = connection.execute("PRAGMA quick_check(1)").fetchone()
         if result != "ok":
-            raise CorruptMetadataError(f"{path} is corrupt ({result.splitlines()[-1]})")
+            raise SuspectedCorruptionError(path, result.splitlines()[-1])
         _compare_checksum(connection, path)
+
+
+def confirm_damage(path: Path, check: Callable[[Path], None]) -> None:
+    """Run `check` on a stopped database, and raise CorruptMetadataError only for proved damage.
+
+    A suspicion counts if `check` also fails on a copy, for which every byte has been read.
+    """
+    try:
+        check(path)
+    except SuspectedCorruptionError as error:
+        try:
+            with convert_errors(path), tempfile.TemporaryDirectory() as directory:
+                logs = (Path(f"{path}{suffix}") for suffix in ("-wal", "-journal"))
+                for source in filter(Path.exists, [path, RevisionFile(path).path, *logs]):
+                    shutil.copy(source, directory)
+                check(Path(directory, path.name))
+        except CorruptMetadataError:
+            raise CorruptMetadataError(f"{path} is corrupt ({error.detail})") from error
+        message = f"{path} is intact, but a read of it has failed ({error.detail})"
+        raise MetadataUnavailableError(message) from error
 
 
 def verify_checksum(path: Path) -> None:

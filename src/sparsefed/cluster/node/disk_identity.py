@@ -76,5 +76,5 @@ def _check_directory_is_unused(node: Node) -> None:
         if path.is_dir() or (path.exists() and path.stat().st_size > 0):
             raise InputError(
                 f"{path} exists but was not created by a sparsefed node, or its owner is unknown; "
-                "use an empty --data-directory"
+                "keep it, and use an empty --data-directory"
             )

@@ -69,7 +69,8 @@ def describe_refused_edit(node: NodeConfig, membership: Membership) -> str | Non
         return None
     return (
         f"{CONFIG_FILE_NAME} changes {change}. Undo the edit, and use "
-        "'sparsefed cluster remove-node' and 'add-node' with an empty data directory"
+        "'sparsefed cluster remove-node' and 'add-node' with an empty data directory, but keep the "
+        "old one"
     )
 
 

@@ -15,27 +15,40 @@ from sparsefed.storage.blob_directory import BlobDirectory
 from sparsefed.storage.blobs import get_blob_version
 from sparsefed.storage.metadata import CorruptMetadataError, MetadataStore, MetadataUnavailableError
 from sparsefed.storage.scrubbing import read_all_entries
-from sparsefed.storage.sqlite_database import check_database, read_offline_value, verify_checksum
+from sparsefed.storage.sqlite_database import (
+    SuspectedCorruptionError,
+    check_database,
+    confirm_damage,
+    read_offline_value,
+    verify_checksum,
+)
 from sparsefed.storage.sqlite_store import DeletedFileError
 
 _MINIMUM_FREE_BYTES = 256 << 10
 _REMEDY = (
-    "a single node has no other copy, so start it on an empty data directory "
-    "and run 'sparsefed restore'"
+    "a single node has no other copy. Keep the data directory: put the right file back, or move "
+    "the directory away, start the node on a new one and run 'sparsefed restore'"
 )
-_RESTART_REMEDY = "start the node again, which checks whether it has lost data"
+_RESTART_REMEDY = (
+    "keep the data directory, and start the node again, which checks whether it has lost data"
+)
+_DISK_REMEDY = "keep the data directory, check the disk, and start the node again"
 
 
 def refuse_corrupt_database(node: Node) -> None:
     """Raise InputError if the database of a stopped node is damaged or has lost commits."""
     _check_free_space(node.sqlite_path.parent)
+
+    def check_file(path: Path) -> None:
+        _compare_head_with_blobs(node, path)
+        check_database(path)
+
     try:
-        _compare_head_with_blobs(node)
-        check_database(node.sqlite_path)
+        confirm_damage(node.sqlite_path, check_file)
     except CorruptMetadataError as error:
         raise InputError(f"{error}; {_REMEDY}") from error
-    except MetadataUnavailableError as error:
-        raise InputError(str(error)) from error
+    except (MetadataUnavailableError, OSError) as error:
+        raise InputError(f"{error}; {_DISK_REMEDY}") from error
 
 
 async def scrub_database(node: Node, metadata: MetadataStore) -> int:
@@ -52,8 +65,13 @@ async def scrub_database(node: Node, metadata: MetadataStore) -> int:
 def report_corruption(node: Node, error: Exception) -> None:
     """Stop the running `node`. `error` names the file."""
     # After the deletion of a log, a restore would discard the commits that were saved from it.
-    remedy = _RESTART_REMEDY if isinstance(error, DeletedFileError) else _REMEDY
-    node.stop_with_error(f"{error}; {remedy}")
+    is_unproved = isinstance(error, DeletedFileError | SuspectedCorruptionError)
+    node.stop_with_error(f"{error}; {_RESTART_REMEDY if is_unproved else _REMEDY}")
+
+
+def report_read_failure(node: Node, error: Exception) -> None:
+    """Stop the running `node`. `error` names a file that cannot be read, but may be intact."""
+    node.stop_with_error(f"{error}; {_DISK_REMEDY}")
 
 
 def _check_free_space(directory: Path) -> None:
@@ -66,13 +84,12 @@ def _check_free_space(directory: Path) -> None:
         raise InputError(message) from error
 
 
-def _compare_head_with_blobs(node: Node) -> None:
+def _compare_head_with_blobs(node: Node, path: Path) -> None:
     """Detect lost commits even if the revision file is absent, or as old as the database."""
-    head_value = read_offline_value(node.sqlite_path, HEAD_KEY)
+    head_value = read_offline_value(path, HEAD_KEY)
     blob_keys = BlobDirectory(node.blob_directory).list_keys()
     if not blob_keys:
         return
-    path = node.sqlite_path
     if head_value is None:
         raise CorruptMetadataError(f"{path} is empty or missing, or {path.name}-wal is lost")
     try:

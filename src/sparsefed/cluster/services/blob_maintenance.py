@@ -9,7 +9,7 @@ import structlog
 
 from sparsefed.cluster.node.life_cycle import INITIALIZED_PHASES, Event
 from sparsefed.cluster.node.runtime import Node
-from sparsefed.cluster.node.single_copy import report_corruption
+from sparsefed.cluster.node.single_copy import report_corruption, report_read_failure
 from sparsefed.cluster.node.stores import ReplicatedStores
 from sparsefed.coordinator.devices.log_checkpoints import list_live_log_blobs
 from sparsefed.coordinator.devices.log_pages import CHECKPOINT_QUERY
@@ -37,6 +37,7 @@ _SCRUBBED_BLOBS_PER_SECOND = 30
 _LISTED_BLOBS_PER_SECOND = 100
 _LISTED_LOCAL_BLOBS_PER_SECOND = 500  # A single node has no watch that starts a pass earlier.
 _RETRY_SECONDS = 0.5
+_MAXIMUM_FAILED_PASS_COUNT = 3
 
 _logger = structlog.get_logger()
 
@@ -57,10 +58,10 @@ async def list_cluster_blobs(metadata: MetadataStore) -> tuple[dict[str, int], l
 
 
 async def maintain_local_blobs(node: Node, metadata: MetadataStore) -> None:
-    """A single node has no replica to repair from, so it stops if a blob in use is damaged."""
+    """A single node has no replica, so it stops if a blob in use is damaged or stays unreadable."""
     directory = BlobDirectory(node.blob_directory)
     await node.life_cycle.wait_for_phase(*INITIALIZED_PHASES)
-    scrub_time = time.monotonic()
+    scrub_time, failed_pass_count = time.monotonic(), 0
     while True:
         seconds = _REPAIR_INTERVAL_SECONDS
         try:
@@ -73,10 +74,15 @@ async def maintain_local_blobs(node: Node, metadata: MetadataStore) -> None:
                 scrub_time = await asyncio.to_thread(_compute_scrub_time, directory)
             await asyncio.to_thread(directory.delete_garbage, watermarks)
             seconds = max(seconds, len(pointers) / _LISTED_LOCAL_BLOBS_PER_SECOND)
+            failed_pass_count = 0
         except CorruptBlobError as error:
             report_corruption(node, error)
-        except (MetadataUnavailableError, BlobUnavailableError) as error:
+        except MetadataUnavailableError as error:
             _logger.warning("blob_check_failed", error=str(error))
+        except (BlobUnavailableError, OSError) as error:
+            _logger.warning("blob_check_failed", error=str(error))
+            if (failed_pass_count := failed_pass_count + 1) >= _MAXIMUM_FAILED_PASS_COUNT:
+                report_read_failure(node, error)
         await asyncio.sleep(seconds)
 
 

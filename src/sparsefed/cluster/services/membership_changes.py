@@ -102,7 +102,7 @@ class MembershipChanges:
         if sum(node.voter for node in changed.remaining_nodes) < min(VOTER_COUNTS):
             raise InputError(
                 f"at least {min(VOTER_COUNTS)} voters must remain; add a replacement for {name} "
-                "first, or start it again with an empty data directory"
+                "first, or start it again with an empty data directory, but keep the old one"
             )
         voting_names = await list_voting_names(self._stores.etcd_client, membership)
         (incarnation,) = await metadata.read([get_incarnation_key(name)])

@@ -95,7 +95,8 @@ def select_logs(reports: Reports) -> Logs:
     if unordered_names := [name for name in foreign_names if orders[name] == own_order]:
         raise HistoryConflictError(
             f"a restore by release 0.2.0 lies between the disk of {', '.join(unordered_names)} and "
-            f"that of {', '.join(sorted(logs))}; empty the earlier ones if they are a minority"
+            f"that of {', '.join(sorted(logs))}; if the earlier ones are a minority, keep "
+            "their data directories and start those nodes with new ones"
         )
     # An added voter counts only once it has joined etcd.
     voter_ids = max(logs.values(), key=lambda log: log.position).committed_voter_ids

@@ -43,7 +43,7 @@ def describe_missing_quorum(exchange: ReportExchange) -> str:
     reason = (
         f"etcd has no quorum: waiting for {names}. The disk of {', '.join(stopped_names)} cannot "
         "be proved current, so a cold start needs every voter. An operator must start the "
-        "missing voters, if necessary with empty disks"
+        "missing voters, if necessary with empty disks, but keep their old data directories"
     )
     if len(reports) <= len(exchange.missing_names):
         return reason

@@ -76,10 +76,12 @@ from sparsefed.storage.metadata import Entry, MetadataUnavailableError, get_key_
 
 _CONCURRENT_WRITE_COUNT = 16
 _INTERRUPTION_MESSAGE = "a node restarted or another restore began; repeat the restore"
-_EMPTY_REMEDY = "A restore needs empty data directories on all nodes"
+_EMPTY_REMEDY = (
+    "A restore needs empty data directories on all nodes; move the old ones away, and keep them"
+)
 _COPY_REMEDY = (
     "Copy the newest configuration directory of the backup's cluster to every node, and start "
-    "them with empty data directories"
+    "them with new data directories, but keep the old ones"
 )
 
 
@@ -133,7 +135,7 @@ class Restorer:
             elif previous.backup_id != backup_id:
                 raise InputError(
                     "the restore of another backup has begun; repeat it, or start all nodes with "
-                    "empty data directories"
+                    "new data directories, but keep the old ones"
                 )
             # Not earlier: after a complete restore, a pending replacement changes the model.
             await self._create_final_values(request)
