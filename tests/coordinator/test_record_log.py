@@ -352,6 +352,20 @@ async def test_rebuilt_leader_replays_the_outcomes_of_trimmed_batches(harness):
     assert await read_update_count(harness, 2) == 2
 
 
+async def test_delayed_pruning_keeps_the_outcomes_of_a_later_checkpoint(harness):
+    for _ in range(2):
+        await fill_pages(harness.context, 3, number=2)
+        earlier_checkpoint = await write_checkpoint(harness.context)
+    await harness.devices[0].contribute()
+    await write_checkpoint(harness.context)
+    rebuilt = create_node(harness)
+    await rebuilt.log.catch_up()
+
+    await rebuilt.log.prune_outcomes(earlier_checkpoint)
+
+    assert count_updates(await rebuilt.model.read_segments(0)) == 1
+
+
 async def test_question_about_a_deleted_segment_discards_no_table(harness):
     """A leader that was paused can ask every other node about outcomes that they have pruned."""
     await harness.run_round(harness.devices)

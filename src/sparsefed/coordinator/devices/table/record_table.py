@@ -289,7 +289,10 @@ class RecordTable:
 
     def finish_loading(self, position: Position, outcomes: Mapping[int, list[int]]) -> None:
         files, header = self._get_loading()
-        data = encode_outcomes({key: Outcome(0, numbers) for key, numbers in outcomes.items()})
+        # With this revision, a delayed `prune_outcomes` for an earlier checkpoint keeps them.
+        data = encode_outcomes(
+            {key: Outcome(position.revision, numbers) for key, numbers in outcomes.items()}
+        )
         contents = files.outcomes[0].append(Contents(), data)
         self._memory.is_complete = True
         files.write_header(replace(header, position=position, outcomes=contents))
