@@ -35,6 +35,10 @@ class AddedDevice(ScriptedDevice):
 
 async def create_harnesses(directory):
     first = await CoordinatorHarness.create(directory)
+    return first, await add_second_model(first)
+
+
+async def add_second_model(first):
     request = AdditionRequest(first.manifest.to_json(), None, {"budget_share": 0.4})
     assert await add_model(first.context, "second", request)
     second = copy.copy(first)
@@ -42,7 +46,7 @@ async def create_harnesses(directory):
     second.admission, second.publisher = Admission(second.context), Publisher(second.context)
     second.devices = [AddedDevice(second, *item) for item in enumerate((128, 256, 512))]
     await second.advance_time(0)
-    return first, second
+    return second
 
 
 async def test_ledger_keeps_the_share_of_the_default_model_from_a_client_without_a_meter(tmp_path):

@@ -19,6 +19,11 @@ import xxhash
 from aiohttp import web
 
 from sparsefed.coordinator.devices.revocations import PAGE_PREFIX
+from sparsefed.coordinator.models.live_blobs import (
+    BlobOwner,
+    RetentionState,
+    compute_owner_watermarks,
+)
 from sparsefed.coordinator.state.records import (
     CHANGE_KIND,
     CHANGE_PREFIX,
@@ -62,9 +67,11 @@ async def read_last_change(metadata: MetadataStore) -> tuple[str, int]:
 
 
 async def read_change_watermarks(metadata: MetadataStore) -> dict[str, int]:
-    """A blob's version is the number of its entry, or a slightly lower one."""
     entries = await metadata.read_range(CHANGE_PREFIX, get_prefix_end(CHANGE_PREFIX), 1)
-    return {CHANGE_KIND: int(entries[0].key.removeprefix(CHANGE_PREFIX)) if entries else 0}
+    number = int(entries[0].key.removeprefix(CHANGE_PREFIX)) if entries else 0
+    return compute_owner_watermarks(
+        BlobOwner.CHANGE_LOG, RetentionState(first_change_number=number)
+    )
 
 
 def assign_settings(changes: Mapping[str, object]) -> dict[str, object]:

@@ -15,7 +15,6 @@ import structlog
 from sparsefed.coordinator.devices import keys, log_pages
 from sparsefed.coordinator.devices.erasure import LAST_ERASURE_KEY
 from sparsefed.coordinator.devices.log_format import (
-    BATCH_KIND,
     SEED_REVISION,
     TABLE_KIND,
     LogEntry,
@@ -26,6 +25,11 @@ from sparsefed.coordinator.devices.log_format import (
 )
 from sparsefed.coordinator.devices.log_pages import CHECKPOINT_QUERY, PAGE_ENTRY_COUNT
 from sparsefed.coordinator.devices.table import TableDamagedError
+from sparsefed.coordinator.models.live_blobs import (
+    BlobOwner,
+    RetentionState,
+    compute_owner_watermarks,
+)
 from sparsefed.coordinator.models.store import ModelStore
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.model_contexts import read_registry
@@ -166,5 +170,7 @@ async def list_live_log_blobs(metadata: MetadataStore) -> tuple[dict[str, int], 
     # Read last, so that it holds the entries that were trimmed during the scan.
     if (checkpoint := await run_query(metadata, CHECKPOINT_QUERY)) is None:
         return {}, []
-    watermarks = {BATCH_KIND: log_pages.get_first_page(checkpoint), TABLE_KIND: checkpoint.number}
+    watermarks = compute_owner_watermarks(
+        BlobOwner.RECORD_LOG, RetentionState(table_checkpoint=checkpoint)
+    )
     return watermarks, [*pointers, *checkpoint.chunks, *filter(None, [checkpoint.outcomes])]

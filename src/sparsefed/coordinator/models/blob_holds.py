@@ -6,28 +6,29 @@ from sparsefed.coordinator.models.keys import BLOB_HOLD_PREFIX
 from sparsefed.coordinator.models.records import BlobHold
 from sparsefed.coordinator.models.store import ModelStore
 from sparsefed.coordinator.state.records import decode_value, encode_value
-from sparsefed.coordinator.state.transactions import read_record
+from sparsefed.coordinator.state.transactions import Transaction, read_record
 from sparsefed.errors import InputError
 from sparsefed.storage.metadata import get_key_range, scan_prefix
 
 HOLD_VERSION_COUNT = 64
 """A hold expires this many versions after its last renewal, which bounds the disk that it costs."""
+LOST_HOLD_MESSAGE = "the backup stalled, or the cluster was restored meanwhile; repeat it"
 
 
-async def create_hold(model: ModelStore, name: str, hold: BlobHold) -> None:
-    """Store `hold`, and delete those that have expired."""
+async def add_hold(transaction: Transaction, model: ModelStore, name: str, hold: BlobHold) -> None:
+    """Store `hold` unless `name` has one, and delete the other holds that have expired."""
     key, holds = _get_hold_key(model, name), await _read_holds(model)
-    expired_keys = {key for key, other in holds.items() if _is_expired(other, hold.version)} - {key}
-    await model.metadata.transact(
-        {}, {key: encode_value(hold)}, list(map(get_key_range, expired_keys))
-    )
+    if key not in holds:
+        transaction.comparisons[key], transaction.puts[key] = 0, encode_value(hold)
+        expired_keys = [key for key, other in holds.items() if _is_expired(other, hold.version)]
+        transaction.delete_ranges += map(get_key_range, expired_keys)
 
 
 async def renew_hold(model: ModelStore, name: str, head_version: int) -> bool:
     """Return False if the hold has expired. It stays so, because its blobs may be deleted."""
     (entry,) = await model.metadata.read([_get_hold_key(model, name)])
     if entry is None:
-        raise InputError("the backup stalled, or the cluster was restored meanwhile; repeat it")
+        raise InputError(LOST_HOLD_MESSAGE)
     if _is_expired(hold := decode_value(BlobHold, entry.value), head_version):
         return False
     if hold.version < head_version:

@@ -1,8 +1,15 @@
-"""The kinds of a model's blobs, and which of them are still needed."""
+"""The kinds of blobs, and which blobs of a model are still needed.
+
+A blob's key is `<kind>/<number>/<digest>`. A new kind needs a row in `BLOB_KINDS`.
+"""
 
 import sys
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from enum import Enum, auto
+from typing import NamedTuple
 
+from sparsefed.coordinator.devices.log_format import BATCH_KIND, TABLE_KIND, TableCheckpoint
+from sparsefed.coordinator.devices.log_pages import get_first_page
 from sparsefed.coordinator.fleet.store import FleetStore
 from sparsefed.coordinator.models.blob_holds import apply_holds
 from sparsefed.coordinator.models.keys import (
@@ -16,8 +23,8 @@ from sparsefed.coordinator.models.records import Checkpoint, Head, StoredModel
 from sparsefed.coordinator.models.store import ModelStore
 from sparsefed.coordinator.rollouts.records import NO_ROLLOUTS, Rollouts
 from sparsefed.coordinator.state import schema
-from sparsefed.coordinator.state.records import decode_value
-from sparsefed.storage.blobs import BlobPointer, is_garbage
+from sparsefed.coordinator.state.records import CHANGE_KIND, decode_value
+from sparsefed.storage.blobs import BlobPointer, get_blob_version, is_garbage
 from sparsefed.storage.metadata import Entry, scan_prefix
 
 SEGMENT_KIND = "segment"
@@ -28,25 +35,120 @@ PREVIOUS_CHECKPOINT_KIND = "previous_checkpoint"
 SAVED_KIND = "saved"
 INITIAL_WEIGHTS_KIND = "initial_weights"
 ARCHIVE_KIND = "archive"
-VERSIONED_KINDS = SEGMENT_KIND, MOVES_KIND, SNAPSHOT_KIND, CHECKPOINT_KIND, PREVIOUS_CHECKPOINT_KIND
-"""The number in their keys is a version of the model. Other kinds have their own serials."""
+
+
+class BlobOwner(Enum):
+    MODEL = auto()
+    """Each model has its own blobs of the kind. They all expire with its removal."""
+    RECORD_LOG = auto()
+    CHANGE_LOG = auto()
+
+
+class BlobNumber(Enum):
+    """The meaning of the number in a key."""
+
+    VERSION = auto()
+    """A version of the model. The blob is written before the transaction that publishes it."""
+    REPLACED_MODEL_VERSION = auto()
+    """`Head.model_version` at the write. Always 0 up to release 0.4.0."""
+    FIRST_PAGE_VERSION = auto()
+    """The first version in a page of version records."""
+    SERIAL = auto()
+    """`SavedVersion.serial`, which counts the saves and can exceed every version."""
+    LAST_LOG_PAGE = auto()
+    """The last page of the record log that may refer to the blob."""
+    TABLE_CHECKPOINT_NUMBER = auto()
+    CHANGE_NUMBER = auto()
+    """The number of the blob's entry in the log of operator changes, or a slightly lower one."""
+
+
+class RetentionState(NamedTuple):
+    """The records that determine the watermarks. Each owner sets only its own fields."""
+
+    head: Head = Head()
+    checkpoint_version: int = 0
+    model: StoredModel | None = None
+    rollouts: Rollouts = NO_ROLLOUTS
+    table_checkpoint: TableCheckpoint | None = None
+    first_change_number: int = 0
+
+
+class BlobKind(NamedTuple):
+    owner: BlobOwner
+    number: BlobNumber
+    compute_watermark: Callable[[RetentionState], int]
+    """The blobs with lower numbers have expired. The result must never decrease."""
+
+
+def _get_previous_version(state: RetentionState) -> int:
+    return state.model.previous.version if state.model and state.model.previous else 0
+
+
+def _compute_initial_weights_watermark(state: RetentionState) -> int:
+    """A pending replacement's blobs have `head.model_version`, also before they are committed."""
+    if (model := state.model) is None:  # A restore writes the head before this record.
+        return 0
+    pointers = model.initial_weights, model.previous and model.previous.initial_weights
+    numbers = [get_blob_version(pointer.key) for pointer in pointers if pointer]
+    return min([state.head.model_version, *numbers])
+
+
+BLOB_KINDS = {
+    SEGMENT_KIND: BlobKind(
+        BlobOwner.MODEL, BlobNumber.VERSION, lambda state: state.checkpoint_version
+    ),
+    CHECKPOINT_KIND: BlobKind(
+        BlobOwner.MODEL, BlobNumber.VERSION, lambda state: state.checkpoint_version
+    ),
+    PREVIOUS_CHECKPOINT_KIND: BlobKind(BlobOwner.MODEL, BlobNumber.VERSION, _get_previous_version),
+    MOVES_KIND: BlobKind(
+        BlobOwner.MODEL,
+        BlobNumber.VERSION,
+        lambda state: min(state.head.oldest_version, state.checkpoint_version),
+    ),
+    SNAPSHOT_KIND: BlobKind(
+        BlobOwner.MODEL, BlobNumber.VERSION, lambda state: state.head.oldest_version
+    ),
+    SAVED_KIND: BlobKind(
+        BlobOwner.MODEL, BlobNumber.SERIAL, lambda state: state.rollouts.saved_watermark
+    ),
+    INITIAL_WEIGHTS_KIND: BlobKind(
+        BlobOwner.MODEL, BlobNumber.REPLACED_MODEL_VERSION, _compute_initial_weights_watermark
+    ),
+    ARCHIVE_KIND: BlobKind(BlobOwner.MODEL, BlobNumber.FIRST_PAGE_VERSION, lambda _: 0),
+    BATCH_KIND: BlobKind(
+        BlobOwner.RECORD_LOG,
+        BlobNumber.LAST_LOG_PAGE,
+        lambda state: get_first_page(state.table_checkpoint) if state.table_checkpoint else 0,
+    ),
+    TABLE_KIND: BlobKind(
+        BlobOwner.RECORD_LOG,
+        BlobNumber.TABLE_CHECKPOINT_NUMBER,
+        lambda state: state.table_checkpoint.number if state.table_checkpoint else 0,
+    ),
+    CHANGE_KIND: BlobKind(
+        BlobOwner.CHANGE_LOG, BlobNumber.CHANGE_NUMBER, lambda state: state.first_change_number
+    ),
+}
+VERSIONED_KINDS = {name for name, kind in BLOB_KINDS.items() if kind.number is BlobNumber.VERSION}
+MODEL_KINDS = {name for name, kind in BLOB_KINDS.items() if kind.owner is BlobOwner.MODEL}
+
+
+def compute_owner_watermarks(owner: BlobOwner, state: RetentionState) -> dict[str, int]:
+    kinds = {name: kind for name, kind in BLOB_KINDS.items() if kind.owner is owner}
+    return {name: kind.compute_watermark(state) for name, kind in kinds.items()}
 
 
 def compute_watermarks(values: Mapping[str, bytes]) -> dict[str, int]:
-    """Return each kind's version below which the head and checkpoint in `values` need no blob."""
-    head = decode_value(Head, values[HEAD_KEY]) if HEAD_KEY in values else Head()
-    checkpoint = values.get(CHECKPOINT_KEY)
-    checkpoint_version = decode_value(Checkpoint, checkpoint).version if checkpoint else 0
-    model = decode_value(StoredModel, values[MODEL_KEY]) if MODEL_KEY in values else None
-    value = values.get(ROLLOUTS_KEY)
-    return {
-        SAVED_KIND: (decode_value(Rollouts, value) if value else NO_ROLLOUTS).saved_watermark,
-        SEGMENT_KIND: checkpoint_version,
-        CHECKPOINT_KIND: checkpoint_version,
-        PREVIOUS_CHECKPOINT_KIND: model.previous.version if model and model.previous else 0,
-        MOVES_KIND: min(head.oldest_version, checkpoint_version),
-        SNAPSHOT_KIND: head.oldest_version,
-    }
+    """Return each kind's number below which the model's records in `values` need no blob."""
+    checkpoint, rollouts = values.get(CHECKPOINT_KEY), values.get(ROLLOUTS_KEY)
+    state = RetentionState(
+        head=decode_value(Head, values[HEAD_KEY]) if HEAD_KEY in values else Head(),
+        checkpoint_version=decode_value(Checkpoint, checkpoint).version if checkpoint else 0,
+        model=decode_value(StoredModel, values[MODEL_KEY]) if MODEL_KEY in values else None,
+        rollouts=decode_value(Rollouts, rollouts) if rollouts else NO_ROLLOUTS,
+    )
+    return compute_owner_watermarks(BlobOwner.MODEL, state)
 
 
 def qualify_watermarks(model_id: int, watermarks: Mapping[str, int]) -> dict[str, int]:
@@ -56,8 +158,7 @@ def qualify_watermarks(model_id: int, watermarks: Mapping[str, int]) -> dict[str
 
 def get_final_watermarks(model_id: int) -> dict[str, int]:
     """Return those of a removed model, which needs no blob."""
-    kinds = [*compute_watermarks({}), INITIAL_WEIGHTS_KIND, ARCHIVE_KIND]
-    return qualify_watermarks(model_id, dict.fromkeys(kinds, sys.maxsize))
+    return qualify_watermarks(model_id, dict.fromkeys(MODEL_KINDS, sys.maxsize))
 
 
 def list_required_blobs(

@@ -35,7 +35,7 @@ class BlobHold(Record, frozen=True):
     """The head at the last renewal."""
     watermarks: dict[str, int]
     start_version: int = 0
-    """For an added model: a head from after the creation of the hold."""
+    """The backup has the receipts from this base version on. It never changes."""
 
 
 class PreviousModel(Record, frozen=True):

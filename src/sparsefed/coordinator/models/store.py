@@ -111,6 +111,18 @@ class ModelStore:
         assert self.key_prefix
         transaction.delete_ranges.append((self.key_prefix, get_prefix_end(self.key_prefix)))
 
+    async def commit_unless_removed(self, transaction: Transaction) -> bool:
+        """For writes that compare neither the settings nor the head. Return False on a conflict.
+
+        Revision 0 also matches a deleted key, so they could otherwise outlast a model's removal.
+        """
+        if self.key_prefix:
+            (entry,) = await self.metadata.read([self.epoch.key])
+            if entry is None:
+                return False
+            transaction.compare_revision(self.epoch, entry.revision)
+        return await transaction.commit(self.metadata)
+
     def set_head(self, transaction: Transaction, head: Head, revision: int) -> None:
         """`head` must result from the head at `revision` by one of `head_transitions`."""
         transaction.compare_revision(self.head, revision)
@@ -219,11 +231,12 @@ class ModelStore:
         transaction.compare_replicas(checkpoint.blob)
         end_key = self._get_segment_prefix(first_segment_version)
         transaction.delete_ranges.append((self.segment_prefix, end_key))
-        return await transaction.commit(self.metadata)
+        return await self.commit_unless_removed(transaction)
 
     async def write_health(self, health: ModelHealth, revision: int) -> bool:
         key = self.health.key
-        return await Transaction({key: revision}, {key: encode_value(health)}).commit(self.metadata)
+        transaction = Transaction({key: revision}, {key: encode_value(health)})
+        return await self.commit_unless_removed(transaction)
 
     async def read_quality(self, versions: Sequence[int]) -> list[tuple[StoredQuality, int]]:
         """Return each version's record and its revision, or an empty record and 0."""
@@ -246,7 +259,7 @@ class ModelStore:
             transaction.comparisons[key], transaction.puts[key] = revision, value
             size += len(value)
             if size >= _QUALITY_TRANSACTION_BYTES or count == len(changes):
-                await transaction.commit(self.metadata)
+                await self.commit_unless_removed(transaction)
                 transaction, size = Transaction(), 0
 
     def _get_segment_prefix(self, base_version: int) -> str:

@@ -23,6 +23,7 @@ from sparsefed.coordinator.models.records import VersionArchive, VersionRecord
 from sparsefed.coordinator.models.store import VERSION_PAGE_SIZE, ModelStore
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import decode_value, encode_value
+from sparsefed.coordinator.state.transactions import Transaction
 from sparsefed.storage.metadata import scan_prefix
 
 _BLOB_FORMAT_VERSION = b"\x01"
@@ -43,7 +44,7 @@ async def archive_versions(context: CoordinatorContext, oldest_version: int) -> 
         data = _BLOB_FORMAT_VERSION + await asyncio.to_thread(zlib.compress, values)
         blob = await context.write_blob(ARCHIVE_KIND, page_start, data)
         key = prefix + get_archive_key(page_start)
-        if not await metadata.transact(
+        transaction = Transaction(
             {key: 0} | blob.get_comparisons(),
             {key: encode_value(VersionArchive(first_version, blob))},
             # The quality history reaches one page further back than the retention window.
@@ -51,7 +52,8 @@ async def archive_versions(context: CoordinatorContext, oldest_version: int) -> 
                 (prefix + VERSION_PREFIX, stop_key),
                 (prefix + QUALITY_PREFIX, prefix + get_quality_key(page_start)),
             ],
-        ):
+        )
+        if not await context.model.commit_unless_removed(transaction):
             return
 
 

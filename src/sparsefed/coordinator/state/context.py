@@ -8,6 +8,7 @@ from pathlib import Path
 from sparsefed.coordinator.devices.log import RecordLog, Witness
 from sparsefed.coordinator.devices.store import DeviceStore
 from sparsefed.coordinator.fleet.store import FleetStore
+from sparsefed.coordinator.models.live_blobs import MODEL_KINDS
 from sparsefed.coordinator.models.store import ModelStore
 from sparsefed.coordinator.state.partial_sums import MergePeers
 from sparsefed.model.manifest import Manifest
@@ -58,6 +59,10 @@ class CoordinatorContext:
 
     async def write_blob(self, kind: str, version: int, data: BlobData) -> BlobPointer:
         """Write a blob of this model, which no other model's garbage collection deletes."""
+        if kind not in MODEL_KINDS:
+            raise ValueError(
+                f"BLOB_KINDS has no kind {kind!r} of a model, so it would never expire"
+            )
         return await self.blobs.write(self.model.get_blob_kind(kind), version, data)
 
     default_context: "CoordinatorContext | None" = None

@@ -19,6 +19,7 @@ from sparsefed.operations.backup import messages
 from sparsefed.operations.backup.restore import Restorer
 from sparsefed.operations.backup.snapshot import (
     begin_backup,
+    check_models_exist,
     delete_holds,
     read_contents,
     renew_holds,
@@ -84,6 +85,7 @@ class BackupRoutes:
         try:
             blobs = {item.key: memoryview(await store.read(item)) for item in pointers}
         except BlobUnavailableError as error:
+            await check_models_exist(self._context, pointers)
             if is_held:
                 raise
             raise InputError(

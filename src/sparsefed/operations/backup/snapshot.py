@@ -1,17 +1,23 @@
 """Fixes the contents of a backup, while rounds continue."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from sparsefed.coordinator.devices.records import Receipt
-from sparsefed.coordinator.models.blob_holds import create_hold, delete_hold, read_hold, renew_hold
+from sparsefed.coordinator.models.blob_holds import (
+    LOST_HOLD_MESSAGE,
+    add_hold,
+    delete_hold,
+    read_hold,
+    renew_hold,
+)
 from sparsefed.coordinator.models.keys import SEGMENT_PREFIX, get_segment_prefix, get_version_key
 from sparsefed.coordinator.models.live_blobs import (
     SEGMENT_KIND,
     compute_watermarks,
-    list_live_blobs,
+    get_final_watermarks,
     list_required_blobs,
     qualify_watermarks,
 )
@@ -29,7 +35,7 @@ from sparsefed.coordinator.state.schema import (
     list_keys,
     select_values,
 )
-from sparsefed.coordinator.state.transactions import RecordQuery
+from sparsefed.coordinator.state.transactions import RecordQuery, Transaction
 from sparsefed.coordinator.state.view import ClusterView, read_view, read_view_with
 from sparsefed.errors import InputError
 from sparsefed.operations.backup.messages import (
@@ -40,7 +46,7 @@ from sparsefed.operations.backup.messages import (
 )
 from sparsefed.operations.node import NodeInterface
 from sparsefed.protocol.messages import Verdict
-from sparsefed.storage.blobs import BlobPointer
+from sparsefed.storage.blobs import BlobPointer, is_garbage
 from sparsefed.storage.metadata import get_prefix_end, scan_pages
 from sparsefed.version import VERSION_CODE
 
@@ -59,19 +65,27 @@ class _ModelContents(NamedTuple):
 
 
 async def begin_backup(context: CoordinatorContext, backup_id: str) -> int:
-    """Hold all blobs and segments from now on. Return the version of the default model's head."""
-    for added in await _list_added_contexts(context):
-        await create_hold(added.model, backup_id, await _hold_model(added, backup_id))
-    return (await _hold_model(context, backup_id)).start_version
+    """Hold all blobs and segments from now on. Return the default model's `start_version`.
+
+    One transaction creates the holds of all models, so a repeated or delayed call changes nothing.
+    """
+    while (hold := await read_hold(context.model, backup_id)) is None:
+        transaction, view = Transaction(), await read_view(context)
+        transaction.compare_revision(context.fleet.settings, view.revisions.settings)
+        for model_id in view.control.models.list_ids():
+            await _add_model_hold(transaction, await load_context(context, model_id), backup_id)
+        await transaction.commit(context.metadata)
+    return hold.start_version
 
 
 async def renew_holds(context: CoordinatorContext, backup_id: str) -> bool:
     """Return False if one has expired."""
     is_held = await renew_hold(context.model, backup_id, (await read_view(context)).head.version)
     for added in await _list_added_contexts(context):
-        if await read_hold(added.model, backup_id) is None:
+        while await read_hold(added.model, backup_id) is None:
             # It was added during the backup, so the records may lack any of its receipts.
-            await _hold_model(added, backup_id)
+            await _add_model_hold(transaction := Transaction(), added, backup_id, start_version=0)
+            await transaction.commit(context.metadata)
         is_held &= await renew_hold(added.model, backup_id, (await read_view(added)).head.version)
     return is_held
 
@@ -81,10 +95,22 @@ async def delete_holds(context: CoordinatorContext, backup_id: str) -> None:
         await delete_hold(ModelStore(context.metadata, model_id), backup_id)
 
 
+async def check_models_exist(context: CoordinatorContext, pointers: Sequence[BlobPointer]) -> None:
+    """Raise InputError if one of `pointers` is of a removed model, whose holds are deleted too."""
+    for model_id in (await read_registry(context.metadata)).list_removed_ids():
+        watermarks = get_final_watermarks(model_id)
+        if any(is_garbage(pointer.key, watermarks) for pointer in pointers):
+            raise InputError(
+                "'sparsefed remove-model' removed a model during the backup; repeat it"
+            )
+
+
 async def read_contents(
     context: CoordinatorContext, node: NodeInterface, backup_id: str, start_version: int
 ) -> BackupContents:
     """Return the state at the current heads, with the acknowledgements since the backup began."""
+    if (hold := await read_hold(context.model, backup_id)) and hold.start_version != start_version:
+        raise InputError(LOST_HOLD_MESSAGE)  # A delayed first request has replaced expired holds.
     while True:
         models = [await _read_model(context, start_version)]
         for model in (view := models[0].view).control.models.added:
@@ -113,12 +139,23 @@ async def _list_added_contexts(context: CoordinatorContext) -> list[CoordinatorC
     return [await load_context(context, model.model_id) for model in registry.added]
 
 
-async def _hold_model(context: CoordinatorContext, backup_id: str) -> BlobHold:
-    """Store a hold, and return it with the `start_version` that is known only afterwards."""
-    version = (await read_view(context)).head.version
-    watermarks, _ = await list_live_blobs(context.model)
-    await create_hold(context.model, backup_id, BlobHold(version, watermarks))
-    return BlobHold(version, watermarks, (await read_view(context)).head.version)
+async def _add_model_hold(
+    transaction: Transaction,
+    context: CoordinatorContext,
+    backup_id: str,
+    start_version: int | None = None,
+) -> None:
+    """`start_version` defaults to the head's version.
+
+    The head is compared, so whoever has missed the hold deletes nothing from that version on.
+    """
+    view, values = await _read_head_values(context)
+    version = view.head.version
+    # Without the other holds: theirs would outlast their expiry in this one.
+    watermarks = qualify_watermarks(context.model_id, compute_watermarks(values))
+    hold = BlobHold(version, watermarks, version if start_version is None else start_version)
+    transaction.compare_revision(context.model.head, view.revisions.head)
+    await add_hold(transaction, context.model, backup_id, hold)
 
 
 async def _read_model(context: CoordinatorContext, start_version: int) -> _ModelContents:
@@ -180,15 +217,20 @@ def find_incomplete_version(values: Mapping[str, bytes], updates: Updates) -> in
     return None
 
 
+async def _read_head_values(context: CoordinatorContext) -> tuple[ClusterView, dict[str, bytes]]:
+    prefix, keys = context.model.key_prefix, list_keys(SnapshotGroup.HEAD)
+    queries = [RecordQuery(prefix + key, lambda entry: entry) for key in keys]
+    view, results = await read_view_with(context, queries)
+    entries = filter(None, map(results.get_result, queries))
+    return view, {entry.key.removeprefix(prefix): entry.value for entry in entries}
+
+
 async def _read_snapshot(context: CoordinatorContext) -> tuple[ClusterView, dict[str, bytes]]:
     """A segment that arrives meanwhile may be included or not, because it brings its receipts."""
     metadata, prefix = context.metadata, context.model.key_prefix
     while True:
         archives = await read_archives(context.model)
-        keys = [prefix + key for key in list_keys(SnapshotGroup.HEAD)]
-        queries = [RecordQuery(key, lambda entry: entry) for key in keys]
-        view, results = await read_view_with(context, queries)
-        entries = list(map(results.get_result, queries))
+        view, values = await _read_head_values(context)
         ranges = [
             (prefix + key, f"{prefix}{key}{view.head.version + 1:010}")
             for key in list_keys(SnapshotGroup.VERSIONS)
@@ -198,9 +240,9 @@ async def _read_snapshot(context: CoordinatorContext) -> tuple[ClusterView, dict
         ]
         for key_range in ranges:
             async for page in scan_pages(metadata, key_range, _PAGE_SIZE):
-                entries += page
+                values |= {entry.key.removeprefix(prefix): entry.value for entry in page}
         # A publication that moves the retention window deletes the oldest snapshot, and a new
         # archive deletes version records.
         is_same_window = (await read_view(context)).head.oldest_version == view.head.oldest_version
         if is_same_window and await read_archives(context.model) == archives:
-            return view, {item.key.removeprefix(prefix): item.value for item in entries if item}
+            return view, values

@@ -70,12 +70,13 @@ async def request_new_model(
     if not await _can_seal(context, view, request.allow_below_quorum):
         return True
     weights_blob = first_blob = None
+    number = view.head.model_version
     if weights is not None:
         np.save(content := io.BytesIO(), weights)
-        weights_blob = await context.write_blob(INITIAL_WEIGHTS_KIND, 0, content.getbuffer())
+        weights_blob = await context.write_blob(INITIAL_WEIGHTS_KIND, number, content.getbuffer())
     if first_weights_path and not (view.head.model_version or context.model_id):
         data = await asyncio.to_thread(first_weights_path.read_bytes)
-        first_blob = await context.write_blob(INITIAL_WEIGHTS_KIND, 0, data)
+        first_blob = await context.write_blob(INITIAL_WEIGHTS_KIND, number, data)
     model = StoredModel(0, digest, compress_manifest(manifest), weights_blob)
     replacement = Replacement(model, changes, first_model_weights=first_blob)
     await _seal_head(context, replacement, request.allow_below_quorum)
