@@ -69,7 +69,7 @@ def run_contact(agent, head_version, assignment=None, shell_count=3):
     """Route each shell through the assigned versions, and send backward what it has passed."""
     assigned = {assignment.version, assignment.candidate_version or 0} if assignment else set()
     progress = agent.head.get_progress()[:shell_count]
-    agent.model.receive_assignment(assignment)
+    agent.model.receive_assignment(assignment, {head_version})
     for shell, held in enumerate(progress):
         route = sorted(x for x in {held.version, head_version, *assigned} if x >= held.version)
         steps = list(itertools.pairwise(route))
@@ -149,18 +149,40 @@ def test_power_loss_at_any_write_keeps_assigned_weights_and_their_order():
             return
 
 
-def test_last_assigned_version_serves_until_the_next_one_arrives():
+def test_version_in_use_serves_until_the_next_one_arrives():
     agent = boot_agent()
     run_contact(agent, 2)
     run_contact(agent, 5, ServingAssignment(3, 4, uses_candidate=True))
     agent.model.receive_assignment(ServingAssignment(1))
     agent.report_activation()
-    assert_serves(agent, 3, 5)  # Neither the withdrawn candidate nor the head.
+    assert_serves(agent, 4, 4)  # A rollback to version 1 may have undone 3 and the head.
     run_contact(agent, 5, ServingAssignment(1), shell_count=1)
-    assert_serves(agent, 1, 6, shell_count=1)
+    assert_serves(agent, 1, 5, shell_count=1)
     run_contact(agent, 5, ServingAssignment(1))
-    assert_serves(agent, 1, 6)
+    assert_serves(agent, 1, 5)
     assert len(list_copy_files(agent)) == 3
+
+
+@pytest.mark.parametrize("assignment", [None, ServingAssignment(1), ServingAssignment(7)])
+@pytest.mark.parametrize("pinned_version", [0, 2])
+def test_reply_without_its_download_changes_no_weights(pinned_version, assignment):
+    agent = boot_agent(tier=128)
+    run_contact(agent, 5, ServingAssignment(pinned_version))
+    agent.model.receive_assignment(assignment, {7})
+    agent.report_activation()
+    for each in (agent, boot_agent(agent.storage, 128)):
+        assert_serves(each, pinned_version, pinned_version)
+        assert each.create_check_in(0, 0, 0).serving_version == pinned_version
+    run_contact(agent, 7, assignment)
+    assert agent.model.published_version == (assignment.version if assignment else 7)
+
+
+def test_new_device_does_not_serve_the_head_before_its_pinned_version_arrives():
+    agent = boot_agent(tier=128)
+    agent.model.receive_assignment(ServingAssignment(2), {5})
+    agent.head.receive_part(*create_part(0, 0, 5))
+    agent.report_activation()
+    assert (agent.model.published_version, agent.model.is_usable) == (0, False)
 
 
 def test_backward_part_resumes_after_a_reboot():
@@ -188,6 +210,8 @@ def test_damaged_copy_is_never_used_and_is_downloaded_again(is_rebooted):
         with pytest.raises(OSError, match="copy of version 2 is lost"):
             agent.model.get_weights()
         assert not agent.model.is_usable
+    agent.report_activation()
+    assert (agent.model.published_version, agent.model.is_usable) == (0, False)
     assert observer.record_state_loss.call_args.args[0] == "copy-0-0"
     assert agent.head.get_progress()[0].copy_versions == ()
     run_contact(agent, 5, ServingAssignment(2))
@@ -196,7 +220,7 @@ def test_damaged_copy_is_never_used_and_is_downloaded_again(is_rebooted):
 
 
 @pytest.mark.parametrize("content", [None, b"damaged"])
-def test_number_does_not_fall_if_the_serving_file_is_lost(content):
+def test_weights_stay_and_their_number_does_not_fall_if_the_serving_file_is_lost(content):
     agent = boot_agent(tier=128)
     for assignment in (None, ServingAssignment(2), ServingAssignment(1)):
         run_contact(agent, 5, assignment)
@@ -206,9 +230,17 @@ def test_number_does_not_fall_if_the_serving_file_is_lost(content):
     if content:
         agent.storage.files["serving"] = content
     for _ in range(2):
-        assert_serves(agent := boot_agent(agent.storage, 128), 5, 8)
-    run_contact(agent, 5, ServingAssignment(1))
-    assert_serves(agent, 1, 9)
+        assert_serves(agent := boot_agent(agent.storage, 128), 1, 8)
+    run_contact(agent, 5, ServingAssignment(2))
+    assert_serves(agent, 2, 9)
+
+
+def test_pin_below_the_head_outlasts_the_loss_of_the_serving_file():
+    agent = boot_agent(tier=128)
+    run_contact(agent, 5, ServingAssignment(2))
+    agent.finish_transfer(Mock(transfer_number=1))
+    del agent.storage.files["serving"]
+    assert_serves(boot_agent(agent.storage, 128), 2, 6)
 
 
 @pytest.mark.parametrize("is_shell_lost", [False, True])

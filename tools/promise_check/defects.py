@@ -73,7 +73,7 @@ DEFECTS = {
     "serve_the_head": Defect(
         "check_switches",
         "device/serving/served_model.py",
-        "ServedModel._find_held = lambda self, *versions: None",
+        "ServedModel._find_held = lambda self, *versions: self._head.published_version",
     ),
     "reuse_serving_numbers": Defect(
         "check_servings",

@@ -42,7 +42,11 @@ def _check_served_version(
 ) -> Iterator[Violation]:
     if reply.reason is Reason.IDENTITY_MISMATCH or check_in.serving_version == reply.served_version:
         return
-    if reply.served_version in (None, 0, check_in.shell_versions[0], *check_in.copy_versions):
+    if reply.served_version is None:  # It keeps its version until it holds the head.
+        is_held = reply.head_version == check_in.shell_versions[0]
+    else:
+        is_held = reply.served_version in (0, check_in.shell_versions[0], *check_in.copy_versions)
+    if is_held:
         yield Violation(
             "P4",
             f"device {check_in.device_number} holds its assigned version {reply.served_version}, "

@@ -45,6 +45,8 @@ class _TransferRecord:
     shell_count: int = 0
     serving_number: int = 0
     """`ServedModel.stored_number`. It reveals the loss of that model's file."""
+    served_version: int | None = None
+    """`ServedModel.stored_version`, which forecasts after that loss."""
 
 
 class Agent:
@@ -105,7 +107,7 @@ class Agent:
             record = load_record(self.storage, _TRANSFER_FILE_NAME, _TransferRecord, self.observer)
             record = record or _TransferRecord(1)
             self.head.record_reached_slice(record.version, record.shell_count)
-            self.model.record_reached_number(record.serving_number)
+            self.model.record_reached_selection(record.serving_number, record.served_version)
             self._transfer_number = record.number
 
     def get_next_version(self) -> int:
@@ -124,7 +126,7 @@ class Agent:
             shells=self.head.get_progress(),
             fingerprint=compute_fingerprint(self.head.get_identity()),
             agent_version=VERSION_CODE,
-            serving_version=self.model.published_version if self.model.assignment else None,
+            serving_version=self.model.reported_version,
             model_id=self.model_id,
         )
 
@@ -148,7 +150,8 @@ class Agent:
         """Advance the transfer number, once `head` has all parts of a check-in's reply."""
         number = max(reply.transfer_number + 1, self._transfer_number)
         head_slice = self.head.version, self.head.shell_count
-        record = _TransferRecord(number, *head_slice, self.model.stored_number)
+        selection = self.model.stored_number, self.model.stored_version
+        record = _TransferRecord(number, *head_slice, *selection)
         overwrite_record(self.storage, _TRANSFER_FILE_NAME, record)
         self._transfer_number = number
         self.head.reached_version = record.version

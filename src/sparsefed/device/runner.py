@@ -216,7 +216,10 @@ class Runner:
                 self._schedule.wait_for_next_round()
                 return
             else:
+                is_resent = reply.action is Action.UPLOAD  # That reply has had no download.
                 reply = self._upload_update()
+                if reply and is_resent and self._agent.model.is_change_pending:
+                    reply = self._send_check_in()
         if self._reporter.has_unscored_candidate:
             self._send_first_comparison()
         if self._peers.needs_connection():
@@ -321,7 +324,8 @@ class Runner:
         reply, response = self._exchange_message(message, b"")
         try:
             if reply.identity is None:
-                self._agent.model.receive_assignment(reply.serving)
+                versions = {part.to_version for part in reply.parts if part.shell == 0}
+                self._agent.model.receive_assignment(reply.serving, {reply.head_version, *versions})
             for part in reply.parts:
                 self._download_part(response, part)
         finally:

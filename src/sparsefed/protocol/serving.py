@@ -25,6 +25,13 @@ class ServingAssignment:
     scores_candidate: bool = False
     """Whether the device reports a `Comparison`."""
 
+    @property
+    def serving_version(self) -> int:
+        """The version that forecasts once the device holds it."""
+        if self.uses_candidate and self.candidate_version is not None:
+            return self.candidate_version
+        return self.version
+
 
 @dataclass(frozen=True, slots=True)
 class Comparison:

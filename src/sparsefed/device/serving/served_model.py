@@ -1,18 +1,21 @@
 """The weights that a device forecasts with.
 
-Theory of operation: without an assignment, they are those of the head, and nothing is stored.
+Theory of operation: until a first assignment, they are those of the head, and nothing is stored.
 A `ServingAssignment` is saved before the parts of its reply, so that each shell keeps a copy of
 the versions that it names. After the reply, `activate` selects the first of these that is held:
 
 1. The candidate, if the assignment uses it.
-2. The assigned version.
-3. The last assigned version that was held. It is never a withdrawn candidate.
-4. The head.
+2. The assigned version. Without an assignment: the local head, if the last reply has named it.
+3. The version in use.
+4. Version 0.
+
+No other version is selected, because a rollback may have undone it since a reply named it.
 
 The selection and its number are saved before the first forecast, and unused copies are deleted
 after that. The number increases with each change, also with one to earlier weights (P4).
 """
 
+from collections.abc import Container
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -34,13 +37,14 @@ class _ServingRecord:
     served_version: int | None = None
     """None: the head, with its own number."""
     number: int = 0
-    fallback_version: int | None = None
 
 
 class ServedModel:
     def __init__(self, head: LocalModel, storage: StateStorage, observer: Observer) -> None:
         self._head, self._storage, self._observer = head, storage, observer
         self._record, self._has_read_record = _ServingRecord(), False
+        self._is_file_missing = False
+        self._head_versions: Container[int] = ()
         self._reported_slice: tuple[int, int] | None = None
 
     def load(self) -> None:
@@ -48,18 +52,25 @@ class ServedModel:
         if not self._has_read_record:
             record = load_record(self._storage, _FILE_NAME, _ServingRecord, self._observer)
             self._adopt_record(record or self._record)
-            self._has_read_record = True
+            self._has_read_record, self._is_file_missing = True, record is None
 
-    def record_reached_number(self, number: int) -> None:
-        """Take a `stored_number` from before this boot, which the file may have lost."""
-        if number > self._record.number and number >= self.version:
-            version = self.published_version
-            self._adopt_record(replace(self._record, served_version=version, number=number + 1))
+    def record_reached_selection(self, number: int, version: int | None) -> None:
+        """Take an earlier boot's `stored_number` and `stored_version`, if the file lacks them."""
+        is_lost = self._is_file_missing and version is not None
+        if is_lost or (number > self._record.number and number >= self.version):
+            version = self.published_version if version is None else version
+            number = max(number, self.version) + 1
+            self._adopt_record(replace(self._record, served_version=version, number=number))
 
     @property
     def stored_number(self) -> int:
         """`version`, or 0 if that is the head's."""
         return self._record.number
+
+    @property
+    def stored_version(self) -> int | None:
+        """`published_version`, or None if that follows the head."""
+        return self._record.served_version
 
     @property
     def is_loaded(self) -> bool:
@@ -69,6 +80,17 @@ class ServedModel:
     @property
     def assignment(self) -> ServingAssignment | None:
         return self._record.assignment
+
+    @property
+    def reported_version(self) -> int | None:
+        """`CheckIn.serving_version`."""
+        is_head = self.assignment is None and self.published_version == self._head.published_version
+        return None if is_head else self.published_version
+
+    @property
+    def is_change_pending(self) -> bool:
+        """Whether other weights forecast than those that the last reply asks for."""
+        return self.reported_version != (self.assignment and self.assignment.serving_version)
 
     @property
     def version(self) -> int:
@@ -113,13 +135,18 @@ class ServedModel:
         """Like `get_weights`, without the memory of the array."""
         return self._head.stream_weights(self.published_version)
 
-    def receive_assignment(self, assignment: ServingAssignment | None) -> None:
-        """Save the assignment of a reply, before any of its parts moves a shell."""
+    def receive_assignment(
+        self, assignment: ServingAssignment | None, head_versions: Container[int] = ()
+    ) -> None:
+        """Save the assignment of a reply, before any of its parts moves a shell.
+
+        `head_versions` are the reply's head, and those to which its parts move the first shell.
+        """
         record = replace(self._record, assignment=assignment)
         if assignment is not None and record.served_version is None:
-            version = self.published_version
-            record = _ServingRecord(assignment, version, self.version, version or None)
+            record = _ServingRecord(assignment, self.published_version, self.version)
         self._save_record(record)
+        self._head_versions = head_versions
 
     def activate(self) -> None:
         """Switch to the weights that the assignment asks for, as far as they are held."""
@@ -137,21 +164,20 @@ class ServedModel:
 
     def _select_weights(self) -> _ServingRecord:
         head, assignment = self._head, self._record.assignment
-        version, fallback = head.published_version, None
         if assignment is not None:
-            fallback = self._find_held(assignment.version, self._record.fallback_version)
-            candidate = assignment.candidate_version if assignment.uses_candidate else None
-            held_version = self._find_held(candidate, fallback)
-            version = version if held_version is None else held_version
+            named_versions = [assignment.serving_version, assignment.version]
+        else:
+            is_head_named = head.published_version in self._head_versions
+            named_versions = [head.published_version] if is_head_named else []
+        version = self._find_held(*named_versions, self.published_version)
         is_changed = version != self.published_version
         number = max(self.version + is_changed, version + head.version_offset)
-        if assignment is None and number <= head.version:
+        if assignment is None and version == head.published_version and number <= head.version:
             return _ServingRecord()
-        return _ServingRecord(assignment, version, number, fallback or None)
+        return _ServingRecord(assignment, version, number)
 
-    def _find_held(self, *versions: int | None) -> int | None:
-        held = (each for each in versions if each is not None and self._head.count_shells(each))
-        return next(held, None)
+    def _find_held(self, *versions: int) -> int:
+        return next((version for version in versions if self._head.count_shells(version)), 0)
 
     def _save_record(self, record: _ServingRecord) -> None:
         if record != self._record:
@@ -159,7 +185,7 @@ class ServedModel:
             self._adopt_record(record)
 
     def _adopt_record(self, record: _ServingRecord) -> None:
-        self._record, versions = record, {record.served_version, record.fallback_version}
+        self._record, versions = record, {record.served_version}
         if assignment := record.assignment:
             versions |= {assignment.version, assignment.candidate_version}
         self._head.require_copies({version for version in versions if version is not None})
