@@ -5,6 +5,11 @@ from dataclasses import dataclass
 from functools import cache, cached_property
 from typing import Any, NamedTuple
 
+from sparsefed.budget.costs import (
+    compute_contact_bytes,
+    compute_payload_expansion,
+    estimate_download_bytes,
+)
 from sparsefed.coordinator.devices.records import DeviceRecord
 from sparsefed.coordinator.downloads.rollbacks import NONE_REJECTED, RejectedVersions
 from sparsefed.coordinator.state.cluster_time import get_day_end
@@ -14,6 +19,10 @@ from sparsefed.process.cores import count_usable_cores
 from sparsefed.protocol import priority
 from sparsefed.protocol.messages import Reply
 from sparsefed.protocol.tiers import get_shell_count
+from sparsefed.units import SECONDS_PER_HOUR
+
+ROLLBACK_SECONDS = 6.0 * SECONDS_PER_HOUR
+"""The longest time between two contacts of a device whose budget pays for that."""
 
 # The share of the fleet that one power cut is assumed to affect. Gateways shed a larger storm.
 _REGION_SHARE = 0.2
@@ -68,6 +77,17 @@ class RequestContext:
             / (_SPARE_CONTACT_RATE * core_count * max(len(clock.boots), 1))
         )
         return round(seconds) if seconds >= _MINIMUM_BOOT_SPREAD_SECONDS else 0
+
+    @cached_property
+    def narrow_turn_bytes(self) -> float:
+        """The wire bytes of a turn at the narrowest slice, `ROLLBACK_SECONDS` after the last."""
+        plan = self.view.control.plan
+        shell, version_count = plan.shells[0], ROLLBACK_SECONDS / plan.round_seconds
+        download_bytes = estimate_download_bytes(
+            self.manifest, plan.recipe.downlink, 0, shell.move_limit, version_count
+        )
+        expansion = compute_payload_expansion(plan.daily_bytes)
+        return compute_contact_bytes(download_bytes + shell.upload_bytes, expansion)
 
     @cached_property
     def _has_priorities(self) -> bool:

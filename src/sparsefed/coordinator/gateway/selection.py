@@ -17,6 +17,8 @@ from sparsefed.coordinator.gateway.quarantine import (
 from sparsefed.coordinator.gateway.sites import (
     compute_gap_seconds,
     find_site_exclusion,
+    has_bounded_interval,
+    limit_interval,
     move_into_training_hours,
 )
 from sparsefed.protocol.messages import Assignment, CheckIn, Reason
@@ -149,25 +151,33 @@ def advance_due_time(
     # With contacts that only download, a skipped slot would exceed the bound on their interval.
     has_gap = had_turn and schedule.plan.contacts_per_turn == 1
     has_gap |= was_due and context.view.budget_share < 1
+    current_slot, gap_seconds = schedule.get_slot(context.time), 0.0
     if has_gap and not _is_joining_new_schedule(context, record):
         # A device that made up for a missed slot skips a regular one that follows too closely.
         gap_seconds = compute_gap_seconds(context, record)
-        slot_start = schedule.get_slot_start(schedule.get_slot(context.time))
-        earliest_time = max(earliest_time, slot_start + gap_seconds)
     elif record.progress.due_time is not None:
         earliest_time = max(earliest_time, record.progress.due_time)
-    first_slot = max(
-        schedule.get_slot(context.time) + 1, schedule.get_first_slot_from(earliest_time)
-    )
+    earliest_slot = max(current_slot + 1, schedule.get_first_slot_from(earliest_time))
+    gap_end = schedule.get_slot_start(current_slot) + gap_seconds
+    first_slot = max(earliest_slot, schedule.get_first_slot_from(gap_end))
     tier, rank = record.enrollment.tier, record.enrollment.rank
     slot, is_turn = schedule.find_next_contact(tier, rank, first_slot)
     if not is_turn and is_extra_probe_due(record, schedule.get_slot_start(slot)):
         record, is_turn = allow_probe(record), True
-    if is_turn and (schedule.plan.contacts_per_turn == 1 or context.view.budget_share < 1):
+    is_bounded = has_bounded_interval(context, record)
+    can_move = schedule.plan.contacts_per_turn == 1 or context.view.budget_share < 1
+    exclusion = find_site_exclusion(context, record)
+    if is_bounded and can_move and had_turn and exclusion is Reason.OUTSIDE_TRAINING_HOURS:
+        # `limit_interval` may have put this turn shortly before the training hours.
+        moved_slot = move_into_training_hours(context, record, earliest_slot, slot)
+        slot, is_turn = moved_slot, is_turn or moved_slot != slot
+    elif is_turn and can_move:
         slot = move_into_training_hours(context, record, first_slot, slot)
-    elif is_turn and (not had_turn or find_site_exclusion(context, record)):
+    elif is_turn and (not had_turn or exclusion):
         # The training hours get one turn, which must not delay the regular download.
         slot = min(slot, move_into_training_hours(context, record, first_slot, slot))
+    if is_bounded:
+        slot = limit_interval(context, record, earliest_slot, slot, is_turn)
     return record.replace_progress(
         due_time=schedule.get_slot_start(slot), selected_version=None, is_download_only=not is_turn
     )

@@ -1,9 +1,12 @@
 """How a site's own settings change the selection of its devices."""
 
+from sparsefed.budget.costs import CONTACT_OVERHEAD_BYTES, compute_scheduled_bytes
 from sparsefed.coordinator.devices.records import DeviceRecord
-from sparsefed.coordinator.gateway.decision import RequestContext
+from sparsefed.coordinator.gateway.decision import ROLLBACK_SECONDS, RequestContext
 from sparsefed.protocol.messages import Reason
 from sparsefed.units import SECONDS_PER_DAY
+
+_CONTACT_SECONDS = 60.0  # For the download itself.
 
 
 def find_pause(context: RequestContext, record: DeviceRecord) -> Reason:
@@ -25,6 +28,8 @@ def find_site_exclusion(context: RequestContext, record: DeviceRecord) -> Reason
 
 def compute_gap_seconds(context: RequestContext, record: DeviceRecord) -> float:
     """Return the shortest time until the device's next slot. A smaller budget skips slots."""
+    if _leaves_regular_slots(context, record):
+        return ROLLBACK_SECONDS
     period_seconds = context.view.schedule.get_period_seconds(record.enrollment.tier)
     return _compute_interval_seconds(context, record) - period_seconds / 2
 
@@ -49,7 +54,52 @@ def move_into_training_hours(
     return slots[record.enrollment.rank % len(slots)] if slots else slots.start
 
 
+def has_bounded_interval(context: RequestContext, record: DeviceRecord) -> bool:
+    """Return whether the site's settings skip slots, and may do so only for `ROLLBACK_SECONDS`."""
+    view, plan = context.view, context.view.control.plan
+    site = view.sites.get(record.enrollment.site)
+    has_hours = site is not None and site.training_hours is not None
+    if not has_hours and view.budget_share >= 1:
+        return False
+    period_seconds = view.schedule.get_period_seconds(record.enrollment.tier)
+    if period_seconds >= ROLLBACK_SECONDS + plan.round_seconds:
+        return False
+    if period_seconds / view.budget_share < ROLLBACK_SECONDS or view.budget_share >= 1:
+        return True
+    # Training hours can add a contact.
+    daily_bytes = SECONDS_PER_DAY / ROLLBACK_SECONDS * context.narrow_turn_bytes
+    daily_bytes += has_hours * CONTACT_OVERHEAD_BYTES
+    return daily_bytes <= compute_scheduled_bytes(plan.share_bytes)
+
+
+def limit_interval(
+    context: RequestContext, record: DeviceRecord, first_slot: int, slot: int, is_turn: bool
+) -> int:
+    """Return `slot`, or an earlier one from `first_slot` on that is within `ROLLBACK_SECONDS`."""
+    schedule, tier, rank = context.view.schedule, record.enrollment.tier, record.enrollment.rank
+    last_slot = schedule.get_slot(last_time := context.time + ROLLBACK_SECONDS - _CONTACT_SECONDS)
+    last_slot -= schedule.get_check_in_time(last_slot, rank, not is_turn) > last_time
+    if not first_slot <= last_slot < slot:
+        return slot
+    if context.view.budget_share < 1:
+        return last_slot
+    regular_slot = schedule.find_next_contact(tier, rank, first_slot).slot
+    while (later := schedule.find_next_contact(tier, rank, regular_slot + 1).slot) <= last_slot:
+        regular_slot = later
+    return min(regular_slot, slot)
+
+
+def _leaves_regular_slots(context: RequestContext, record: DeviceRecord) -> bool:
+    """A smaller budget may not pay for the last regular slot within `ROLLBACK_SECONDS`."""
+    share = context.view.budget_share
+    period_seconds = context.view.schedule.get_period_seconds(record.enrollment.tier)
+    is_too_long = period_seconds / share + period_seconds / 2 > ROLLBACK_SECONDS
+    return share < 1 and is_too_long and has_bounded_interval(context, record)
+
+
 def _compute_interval_seconds(context: RequestContext, record: DeviceRecord) -> float:
+    if _leaves_regular_slots(context, record):
+        return ROLLBACK_SECONDS
     period_seconds = context.view.schedule.get_period_seconds(record.enrollment.tier)
     # Unused bytes do not carry over, so more than a day would save nothing.
     return max(period_seconds, min(period_seconds / context.view.budget_share, SECONDS_PER_DAY))
