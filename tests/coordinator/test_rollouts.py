@@ -12,13 +12,18 @@ from sparsefed.coordinator.models.live_blobs import SAVED_KIND, list_live_blobs
 from sparsefed.coordinator.rollouts import assignment, changes, decision, transitions
 from sparsefed.coordinator.rollouts.leader import advance_rollouts
 from sparsefed.coordinator.rollouts.records import Outcome, Rollouts
+from sparsefed.coordinator.rollouts.store import write_rollouts
+from sparsefed.coordinator.state.control import change_settings
 from sparsefed.errors import InputError
-from sparsefed.protocol.messages import Action, Reason
+from sparsefed.operations.rollouts.messages import describe_rollouts
+from sparsefed.protocol.impact import ImpactCounts, ImpactGroup
+from sparsefed.protocol.messages import Action, Reason, Verdict
 from sparsefed.protocol.serving import ServingAssignment
 from sparsefed.storage.blob_directory import BlobDirectory
 from sparsefed.storage.metadata import MetadataUnavailableError
 from sparsefed.storage.store_wrapper import StoreWrapper
-from sparsefed.units import SECONDS_PER_DAY
+from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
+from tests.coordinator.test_concurrent_settings import pause_fleet
 from tests.coordinator.test_rounds import run_rollback
 from tests.support.coordinator_harness import ROUND_SECONDS, CoordinatorHarness
 from tests.support.serving_devices import replace_devices, run_leader
@@ -269,6 +274,152 @@ async def test_abort_returns_to_the_promoted_version_for_the_rest_of_its_day(har
     await changes.finish_rollout(harness.context, 2, Outcome.ABORTED)
     assert (await run_rounds(harness, 2)).serving_version == 2
     assert (await run_leader(harness, None, SECONDS_PER_DAY)).serving_version is None
+
+
+@pytest.mark.parametrize("gate", ["auto", "on", "off"])
+@pytest.mark.parametrize("has_later_rollout", [False, True])
+async def test_gate_setting_does_not_end_a_promotion(harness, gate, has_later_rollout):
+    await start_rollout(harness, 2, (100,))
+    if has_later_rollout:
+        await start_rollout(harness, 3, (0,))
+    await changes.set_gate(harness.context, gate)
+    if has_later_rollout:
+        await changes.finish_rollout(harness.context, 2, Outcome.ABORTED)
+    record = await run_rounds(harness, 2, seconds=11 * SECONDS_PER_HOUR)
+    assert (record.serving_version, record.running) == (2, None)
+    record = await run_rounds(harness, 1, seconds=3 * SECONDS_PER_HOUR)
+    assert record.running if gate == "on" else record.serving_version is None
+
+
+@pytest.mark.parametrize("outcome", [Outcome.PROMOTED, Outcome.ABORTED])
+async def test_operator_decision_on_the_candidate_holds_the_gate_for_a_day(harness, outcome):
+    await changes.set_gate(harness.context, "on")
+    rollout = (await run_until(harness, lambda record: record.running)).running
+    await changes.finish_rollout(harness.context, rollout.number, outcome)
+    await changes.set_gate(harness.context, "on")
+    assert (await run_rounds(harness, 2, seconds=11 * SECONDS_PER_HOUR)).running is None
+    assert (await run_rounds(harness, 1, seconds=3 * SECONDS_PER_HOUR)).running
+
+
+def silence_smallest_tier(harness):
+    for device in harness.devices[::2]:
+        device.error_percent = None
+
+
+@pytest.mark.parametrize("offline_seconds", [0, 3 * SECONDS_PER_DAY], ids=["during", "before"])
+async def test_outage_of_a_tier_passes_no_step(harness, offline_seconds):
+    await run_leader(harness, seconds=offline_seconds)
+    await start_rollout(harness, 2, (10, 100))
+    for _ in range(40):
+        for device in harness.devices[1::2]:
+            await device.check_in(can_train=False)
+        record = await run_leader(harness, seconds=1_200)
+    evidence = record.running.evidence
+    assert (evidence.report_count, evidence.expected_count) == (6, 12)
+    assert record.running.elapsed_seconds > 12 * SECONDS_PER_HOUR
+    assert (await run_rounds(harness, 2)).serving_version == 2
+
+
+async def test_outage_of_all_devices_neither_passes_a_step_nor_counts_for_it(harness):
+    silence_smallest_tier(harness)
+    await start_rollout(harness, 2, (10, 100))
+    elapsed_seconds = (await run_rounds(harness, 3)).running.elapsed_seconds
+    for _ in range(8):
+        record = await run_leader(harness)
+    assert record.running.elapsed_seconds <= elapsed_seconds + ROUND_SECONDS
+    assert not record.running.evidence.is_representative
+
+
+async def test_short_step_does_not_shorten_the_timeout(harness):
+    for device in harness.devices:
+        device.error_level = 4  # Quiet rows prove nothing, so only the timeout passes the step.
+    await changes.start_rollout(harness.context, 2, (10, 100), 1, 0)
+    assert (await run_rounds(harness, 35, seconds=1_200)).running
+    assert (await run_rounds(harness, 2, seconds=1_200)).serving_version == 2
+
+
+async def test_tier_of_a_few_devices_must_report_until_the_timeout(tmp_path):
+    harness = await CoordinatorHarness.create(tmp_path, tiers := (512,) * 6 + (128,) * 2)
+    replace_devices(harness, tiers)
+    await run_rounds(harness, 4)
+    await start_rollout(harness, 2, (10, 100))
+    for device in harness.devices[6:]:
+        device.error_percent = None
+    assert (await run_rounds(harness, 5)).running
+    harness.devices[6].error_percent = 100
+    assert (await run_rounds(harness, 1)).serving_version == 2
+    await harness.context.metadata.close()
+
+
+async def test_gate_waits_a_week_for_a_tier_that_does_not_report(harness):
+    silence_smallest_tier(harness)
+    await changes.set_gate(harness.context, "on")
+    started = await run_until(harness, lambda record: record.running)
+    record = await run_rounds(harness, 27, seconds=1_800)
+    assert (record.history, record.serving_version) == ((), started.serving_version)
+
+    running = replace(record.running, elapsed_seconds=7 * SECONDS_PER_DAY)
+    view = await harness.read_view()
+    assert await write_rollouts(harness.context, view, replace(record, running=running))
+    record = await run_rounds(harness, 1, seconds=1_800)
+    assert (record.history[-1].outcome, record.serving_version) == (Outcome.CANCELLED, None)
+
+
+async def test_operator_abort_does_not_clear_the_alert(harness):
+    await changes.set_gate(harness.context, "on")
+    for device in harness.devices:
+        device.error_percent = 120
+    aborted = (await run_until(harness, lambda record: record.aborted_count)).history[-1]
+    await start_rollout(harness, 2, (0,))
+    await changes.finish_rollout(harness.context, aborted.rollout.number + 1, Outcome.ABORTED)
+    assert describe_rollouts(await harness.read_view()).last_abort == aborted
+    await start_rollout(harness, 2, (100,))
+    assert describe_rollouts(await harness.read_view()).last_abort is None
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+async def test_pin_arrives_in_the_contact_that_repeats_a_lost_reply(harness, is_paused):
+    if is_paused:
+        await pause_fleet(harness)
+    await (device := harness.devices[0]).request()
+    await changes.set_pin(harness.context, "site", 1)
+    assert (await device.check_in()).action == Action.CHECK_IN
+    reply = await device.check_in()
+    assert reply.action == (Action.WAIT if is_paused else Action.TRAIN)
+    assert 1 in device.copies[0]
+
+
+@pytest.mark.parametrize("is_rollback", [False, True])
+async def test_device_that_is_late_in_a_round_gets_a_change_and_keeps_its_turn(
+    harness, is_rollback
+):
+    if is_rollback:
+        version = await run_rollback(harness, 1)
+    else:
+        await changes.set_pin(harness.context, "site", version := 1)
+    await run_leader(harness, seconds=0.9 * ROUND_SECONDS)
+    reply = await (device := harness.devices[0]).check_in()
+    assert (reply.reason, reply.parts[-1].to_version) == (Reason.ROUND_CLOSING, version)
+    assert reply.charged_bytes == (await harness.read_record(device)).ledger.charged_bytes
+    await run_leader(harness, seconds=0.2 * ROUND_SECONDS)
+    assert (await device.check_in()).action == Action.TRAIN
+
+
+async def test_device_that_asks_for_a_verdict_gets_a_pin_too(harness):
+    header, payload = await (device := harness.devices[0]).train()
+    await device.upload(header, payload)
+    await changes.set_pin(harness.context, "site", 1)
+    assert (await device.check_in(pending=header)).verdict == Verdict.ACKNOWLEDGED
+    assert 1 in device.copies[0]
+
+
+async def test_pin_keeps_the_days_that_were_finished_before_it(harness):
+    await change_settings(harness.context, lambda old: replace(old, control_share=0.1))
+    await changes.set_pin(harness.context, "site", 1)
+    counts = ImpactCounts((await harness.read_view()).clock.day - 1, ImpactGroup.FLEET, 1440)
+    assert (await harness.devices[2].check_in(impact_counts=(counts,))).impact_group == 0
+    [entry] = (await harness.read_record(harness.devices[2])).progress.impact_report.entries
+    assert (entry.group, entry.sums[0]) == (ImpactGroup.FLEET, 1440)
 
 
 async def test_repeated_start_does_not_restart_a_rollout_that_has_ended(harness):

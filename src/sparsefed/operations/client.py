@@ -228,9 +228,11 @@ class OperatorClient:
         body = rollout_messages.TagRequest(name, version)
         return self._change_rollouts("PATCH", rollout_messages.TAGS_PATH, body)
 
-    def set_pin(self, site: str | None, version: int | str | None) -> RolloutStatus:
+    def set_pin(
+        self, site: str | None, version: int | str | None, dry_run: bool = False
+    ) -> RolloutStatus:
         """Make `site`, or all sites without a pin, forecast with `version`. None unpins."""
-        body = rollout_messages.PinRequest(site, version)
+        body = rollout_messages.PinRequest(site, version, dry_run)
         return self._change_rollouts("PATCH", rollout_messages.PINS_PATH, body)
 
     def set_gate(self, gate: Gate) -> RolloutStatus:

@@ -51,10 +51,10 @@ class _ServingState:
                 return _ServingState(self.pins, self.candidate_version, True)
             case "finish_rollout":
                 return _ServingState(self.pins, self.version, self.is_held)
-            case "set_gate" if self.candidate_version is None:
+            case "set_gate" if self.candidate_version is None and not self.is_held:
                 return _ServingState(self.pins)
             case "set_gate":
-                return replace(self, is_held=False)
+                return self
         pins = {site: pin for site, pin in self.pins.items() if pin <= body["target_version"]}
         return _ServingState(pins, operation.result)
 

@@ -1,6 +1,7 @@
 """Decides the reply to a check-in: the pending verdict, the download and the assignment."""
 
 import dataclasses
+from collections.abc import Sequence
 from typing import Any
 
 from msgspec.structs import replace
@@ -48,6 +49,7 @@ from sparsefed.protocol.messages import (
     CheckIn,
     Identity,
     ModelOffer,
+    Part,
     Reason,
     Reply,
     UpdateHeader,
@@ -76,9 +78,11 @@ async def decide_check_in(
     membership = find_membership(context.manifest, context.view, device_number, record, check_in)
     if membership.group is ImpactGroup.WITHOUT_VERSION:
         serving = ServingAssignment(0)
-    impact_report = update_impact_report(
-        record.progress.impact_report, check_in, membership.reporting_group, context.view.clock.day
-    )
+    impact_report = record.progress.impact_report
+    if membership.is_sampled:
+        impact_report = update_impact_report(
+            impact_report, check_in, membership.reporting_group, context.view.clock.day
+        )
     metered = replace(record, ledger=ledger.record_meter(record, check_in, context.view))
     report = update_surge_report(
         record.progress.surge_report, check_in.surge_counts, context.view.clock.day
@@ -95,8 +99,7 @@ async def decide_check_in(
         reply = _add_announcements(context, metered, check_in, reply, serving, membership)
         contact = _create_contact(context, metered, check_in, reply)
         return Decision(reply, _record_contact(metered, check_in, contact))
-    held_versions = list_held_versions(serving, check_in.shells[0].version)
-    decision = await _decide_reply(context, metered, check_in, held_versions, read_difference)
+    decision = await _decide_reply(context, metered, check_in, serving, read_difference)
     reply = _add_announcements(context, metered, check_in, decision.reply, serving, membership)
     decision = decision._replace(reply=reply)
     has_lost_meter = metered.ledger.unmetered_bytes > record.ledger.unmetered_bytes
@@ -175,7 +178,7 @@ async def _decide_reply(
     context: RequestContext,
     record: DeviceRecord,
     check_in: CheckIn,
-    held_versions: tuple[int, ...],
+    serving: ServingAssignment | None,
     read_difference: DifferenceReader,
 ) -> Decision:
     if check_in.is_comparison_only:
@@ -194,13 +197,13 @@ async def _decide_reply(
         record = query.record or record
         # The device has just synchronized, unless its verdict has waited for a whole period.
         is_repeat = ledger.is_repeat(record, check_in.transfer_number)
-        is_rolled_back = check_in.shells[0].version in context.rejected
-        needs_transfer = is_repeat or is_rolled_back or selection.is_due(context, record)
+        lacks_change = _lacks_serving_change(context, check_in, serving)
+        needs_transfer = is_repeat or lacks_change or selection.is_due(context, record)
         if query.reply.action == Action.UPLOAD or not needs_transfer:
             return query
         verdict, verdict_reason = query.reply.verdict, query.reply.verdict_reason
         queried_record = query.record
-    decision = await _decide_transfer(context, record, check_in, held_versions, read_difference)
+    decision = await _decide_transfer(context, record, check_in, serving, read_difference)
     download_bytes = sum(part.length for part in decision.reply.parts)
     if allowance.exceeds_previous_day(context, record, check_in, download_bytes):
         # The reply carries the day, so the next check-in can get the download.
@@ -220,13 +223,29 @@ async def _decide_reply(
             contact.version, check_in.error_percent, regression_percent, check_in.cannot_compare
         )
     agent = AgentReport(check_in.agent_version, check_in.faults, check_in.interval_seconds)
-    serving = update_serving_report(record.progress.serving_report, check_in, context.view.rollouts)
+    report = update_serving_report(record.progress.serving_report, check_in, context.view.rollouts)
     progress = replace(
-        changed_record.progress, contact=contact, error_report=error_report, serving_report=serving
+        changed_record.progress, contact=contact, error_report=error_report, serving_report=report
     )
     if check_in.loss is not None:
         progress = replace(progress, loss_report=LossReport(contact.version, check_in.loss))
     return Decision(reply, replace(changed_record, agent=agent, progress=progress))
+
+
+def _lacks_serving_change(
+    context: RequestContext,
+    check_in: CheckIn,
+    serving: ServingAssignment | None,
+    parts: Sequence[Part] = (),
+) -> bool:
+    """Return whether, after `parts`, a pin, rollout, rollback or new model needs a download."""
+    head, shell = context.view.head, check_in.shells[0]
+    versions = {shell.version, *(part.to_version for part in parts if part.shell == 0)}
+    if max(versions) < max(context.rejected.last_rollback_version, head.model_version):
+        return True
+    if serving is None:
+        return check_in.serving_version is not None and head.version not in versions
+    return serving.serving_version not in {0, *versions, *shell.copy_versions}
 
 
 def _has_base_weights(check_in: CheckIn, pending: UpdateHeader) -> bool:
@@ -299,7 +318,7 @@ async def _decide_transfer(
     context: RequestContext,
     record: DeviceRecord,
     check_in: CheckIn,
-    held_versions: tuple[int, ...],
+    serving: ServingAssignment | None,
     read_difference: DifferenceReader,
 ) -> Decision:
     if record.enrollment.revoked:
@@ -313,28 +332,32 @@ async def _decide_transfer(
         return Decision(context.create_reply(record, action=Action.CHECK_IN))
     exclusion = selection.find_exclusion(context, record, check_in)
     if ledger.is_repeat(record, check_in.transfer_number):
-        return _repeat_transfer(context, record, check_in, held_versions, exclusion)
-    if exclusion == Reason.ROUND_CLOSING:
-        # The device stays due. A download now would be out of date in the next round.
-        # The empty transfer keeps a delayed duplicate of this check-in from being charged.
-        record = ledger.charge_download(record, check_in.transfer_number, ())
-        record = record.replace_progress(due_time=context.time, is_download_only=False)
-        reply = context.create_reply(record, reason=exclusion)
-        if retry_time := selection.find_retry_time(context):
-            reply = dataclasses.replace(
-                reply, next_check_in=context.view.convert_to_utc(retry_time)
-            )
-        return Decision(reply, record)
-    return await _start_transfer(
-        context, record, check_in, held_versions, exclusion, read_difference
-    )
+        return _repeat_transfer(context, record, check_in, serving, exclusion)
+    if exclusion != Reason.ROUND_CLOSING:
+        return await _start_transfer(context, record, check_in, serving, exclusion, read_difference)
+    if _lacks_serving_change(context, check_in, serving):
+        started = await _start_transfer(
+            context, record, check_in, serving, exclusion, read_difference
+        )
+        if started.reply.reason != exclusion:  # The budget defers the device to the next day.
+            return started
+        parts = started.reply.parts
+    else:
+        parts = ()  # Any other download would be out of date in the next round.
+    # The device stays due. Even an empty transfer keeps a delayed duplicate from being charged.
+    record = ledger.charge_download(record, check_in.transfer_number, parts)
+    record = record.replace_progress(due_time=context.time, is_download_only=False)
+    reply = context.create_reply(record, reason=exclusion, parts=parts)
+    if retry_time := selection.find_retry_time(context):
+        reply = dataclasses.replace(reply, next_check_in=context.view.convert_to_utc(retry_time))
+    return Decision(reply, record)
 
 
 async def _start_transfer(
     context: RequestContext,
     record: DeviceRecord,
     check_in: CheckIn,
-    held_versions: tuple[int, ...],
+    serving: ServingAssignment | None,
     exclusion: Reason,
     read_difference: DifferenceReader,
 ) -> Decision:
@@ -357,7 +380,7 @@ async def _start_transfer(
         period_slots,
         download_limits,
         read_difference,
-        held_versions,
+        list_held_versions(serving, shells[0].version),
     )
     record = ledger.charge_download(record, check_in.transfer_number, parts)
     download_bytes = sum(part.length for part in parts)
@@ -378,7 +401,7 @@ def _repeat_transfer(
     context: RequestContext,
     record: DeviceRecord,
     check_in: CheckIn,
-    held_versions: tuple[int, ...],
+    serving: ServingAssignment | None,
     exclusion: Reason,
 ) -> Decision:
     """Serve the rest of a charged transfer, and its assignment if that is still valid."""
@@ -390,7 +413,7 @@ def _repeat_transfer(
     # A repeat is free in the ledger, but the failed attempts have cost the device wire bytes.
     wire_limit = allowance.compute_wire_limit(context, record, check_in)
     response_limit = max(allowance.compute_download_limit(context, record, check_in), 0)
-    rejected = context.rejected
+    rejected, held_versions = context.rejected, list_held_versions(serving, shells[0].version)
     charged_parts = transfer.list_parts()
     parts, current_count = resume_download(
         head, rejected, shells, charged_parts, response_limit, held_versions
@@ -417,15 +440,16 @@ def _repeat_transfer(
         return Decision(reply, record)
     upload_limit = min(record.progress.upload_credit, wire_limit - sum(p.length for p in parts))
     shell_count = sum(shell.upload_bytes <= upload_limit for shell in plan.shells[:current_count])
-    if not exclusion and shell_count and record.progress.selected_version == head.version:
+    # The parts were chosen before any later serving change, which an excluded device needs too.
+    needs_transfer = _lacks_serving_change(context, check_in, serving, parts)
+    needs_transfer |= serving is None and not current_count
+    is_selected = record.progress.selected_version == head.version
+    if not exclusion and shell_count and is_selected and not needs_transfer:
         assignment = selection.create_assignment(context, shell_count)
         reply = context.create_reply(
             record, action=Action.TRAIN, parts=parts, assignment=assignment
         )
     else:
-        # The parts were chosen before any later rollback, which an excluded device needs too.
-        version = max([shells[0].version, *(p.to_version for p in parts if p.shell == 0)])
-        lacks_rollback = version < rejected.last_rollback_version
-        action = Action.WAIT if exclusion and not lacks_rollback else Action.CHECK_IN
+        action = Action.WAIT if exclusion and not needs_transfer else Action.CHECK_IN
         reply = context.create_reply(record, action=action, reason=exclusion, parts=parts)
     return Decision(reply, record)

@@ -45,6 +45,8 @@ class Membership(NamedTuple):
     group: ImpactGroup | None = None
     reporting_group: int = 0
     """`Reply.impact_group`."""
+    is_sampled: bool = False
+    """Whether its finished days count. A pinned device may have some from before the pin."""
 
 
 NO_MEMBERSHIP = Membership()
@@ -65,20 +67,22 @@ def find_membership(
         or record.privacy is not None
         or record.model_id != DEFAULT_MODEL_ID
         or check_in.agent_version < SERVING_VERSION_CODE
-        or find_pin(view.rollouts, record.enrollment.site) is not None
     ):
         return NO_MEMBERSHIP
-    group = find_group(device_number, share)
     is_reporting = is_sampled(device_number, sum(view.control.device_counts.values()))
-    return Membership(group, group if is_reporting else 0)
+    if find_pin(view.rollouts, record.enrollment.site) is not None:
+        return Membership(is_sampled=is_reporting)
+    group = find_group(device_number, share)
+    return Membership(group, group if is_reporting else 0, is_reporting)
 
 
 def update_impact_report(
     report: ImpactReport | None, check_in: CheckIn, group: int, day: int
 ) -> ImpactReport | None:
-    """Add what is new in `check_in` to the sums of the ledger's `day`. A repeat adds nothing."""
-    if not group:
-        return report
+    """Add what is new in `check_in` to the sums of the ledger's `day`. A repeat adds nothing.
+
+    With `group` 0, only the finished days count, each under its own group.
+    """
     old = report or ImpactReport()
     counted_days, metered_day = old.counted_days, old.metered_day
     additions = []
@@ -88,7 +92,8 @@ def update_impact_report(
             additions.append((counts.group, convert_counts(counts)))
     # Only the first check-in of a day has the meter's final count of an earlier one.
     final_bytes = check_in.spent_bytes - check_in.carried_bytes
-    if metered_day < check_in.day < day and not check_in.is_day_running and 0 < final_bytes < 2**50:
+    is_final = metered_day < check_in.day < day and not check_in.is_day_running
+    if group and is_final and 0 < final_bytes < 2**50:
         metered_day = check_in.day
         additions.append((group, ImpactSums(metered_day_count=1, metered_bytes=final_bytes)))
     if not additions:

@@ -52,26 +52,32 @@ async def set_tag(context: CoordinatorContext, name: str, version: int | None) -
     await _change_rollouts(context, change, version, is_served=False)
 
 
-async def set_pin(context: CoordinatorContext, site: str, version: int | None) -> None:
-    """Make `site` forecast with `version`, or remove its pin."""
+async def set_pin(
+    context: CoordinatorContext, site: str, version: int | None, is_dry_run: bool = False
+) -> None:
+    """Make `site` forecast with `version`, or remove its pin. A dry run only raises InputError."""
 
     def change(view: ClusterView) -> Rollouts:
         pins = _set_item(view.rollouts.pins, site, version, _MAXIMUM_PIN_COUNT, "pins")
         return replace(view.rollouts, pins=pins)
 
-    await _change_rollouts(context, change, version)
+    await _change_rollouts(context, change, version, is_dry_run=is_dry_run)
 
 
 async def set_gate(context: CoordinatorContext, gate: Gate) -> None:
-    """With "off", the head forecasts at once, or after an operator's running rollout."""
+    """With "off", the head forecasts at once, or after an operator's rollout and promotion."""
 
     def change(view: ClusterView) -> Rollouts:
-        record = view.rollouts
-        if gate == "off" and record.running and record.running.is_automatic:
+        record = replace(view.rollouts, gate=gate)
+        if record.serving_version is None:
+            return replace(record, due_time=0.0)
+        if gate != "off":
+            return record
+        if record.running and record.running.is_automatic:
             record = transitions.cancel_rollout(record, "the gate was turned off", view.time)
-        if gate == "off" and record.serving_version is not None and not record.running:
+        if not record.running and record.promotion_end_time <= view.time:
             record = transitions.release_version(record, view.time)
-        return replace(record, gate=gate, due_time=0.0)
+        return replace(record, due_time=record.promotion_end_time)
 
     await _change_rollouts(context, change)
 
@@ -141,6 +147,7 @@ async def _change_rollouts(
     change: Callable[[ClusterView], Rollouts],
     version: int | None = None,
     is_served: bool = True,
+    is_dry_run: bool = False,
 ) -> None:
     """`version` is the one that `change` adds to the record."""
     while True:
@@ -156,6 +163,8 @@ async def _change_rollouts(
         new_version = None if version in saved else version
         if new_version and len(record.list_named_versions()) > _MAXIMUM_SAVED_COUNT:
             raise InputError(f"at most {_MAXIMUM_SAVED_COUNT} versions can be tagged or pinned")
+        if is_dry_run:
+            return
         if await write_rollouts(context, view, record, new_version):
             log_transition(view.rollouts, record)
             return

@@ -35,7 +35,7 @@ _MAXIMUM_LOOK_SECONDS = 900.0
 # Each candidate costs a device one split download and one copy on flash.
 _MINIMUM_CANDIDATE_SECONDS = 4.0 * SECONDS_PER_HOUR
 _LARGE_FLEET_CANDIDATE_PERIODS = 1.5  # With download-only contacts, a split costs the most.
-_TIMEOUT_STEPS, _TIMEOUT_PERIODS = 6, 3  # 12 hours outlast a night.
+_TIMEOUT_SECONDS, _TIMEOUT_PERIODS = 12.0 * SECONDS_PER_HOUR, 3  # 12 hours outlast a night.
 _MAXIMUM_PERIOD_SECONDS = 8.0 * SECONDS_PER_HOUR
 _INITIAL_SECONDS = 0.1 * SECONDS_PER_DAY  # In place of the fast pace, if the pace is fixed.
 _CHECK_SECONDS = 0.5 * SECONDS_PER_HOUR
@@ -143,11 +143,13 @@ def end_rollout(view: ClusterView, record: Rollouts, finished: FinishedRollout) 
     rollout, is_promoted = finished.rollout, finished.outcome is Outcome.PROMOTED
     if rollout.is_automatic:
         due_time = rollout.start_time + _get_candidate_seconds(view)
-        is_held = finished.is_by_operator and not is_promoted
+        is_held = finished.is_by_operator
     else:  # An abort keeps the hold of an earlier promotion.
         due_time, is_held = max(view.time, record.due_time), is_promoted
     if is_held:
         due_time = view.time + _HOLD_SECONDS
+    if is_promoted:
+        record = replace(record, promotion_end_time=due_time if is_held else 0.0)
     return transitions.finish_rollout(record, finished, due_time)
 
 
@@ -159,8 +161,7 @@ def _decide_step(view: ClusterView, rollout: Rollout, sample: Sequence[DeviceRec
         return end_rollout(view, record, FinishedRollout(rollout, outcome, cause, view.time))
 
     report_seconds = _TIMEOUT_PERIODS * _get_period_seconds(view) + _get_row_seconds(view)
-    step_seconds = _TIMEOUT_STEPS * min(rollout.step_seconds, DEFAULT_STEP_SECONDS)
-    timeout_seconds = max(step_seconds, rollout.step_seconds, report_seconds)
+    timeout_seconds = max(_TIMEOUT_SECONDS, rollout.step_seconds, report_seconds)
     has_timed_out = rollout.elapsed_seconds >= timeout_seconds
     is_decidable = has_quorum(evidence)
     if (is_decidable or has_timed_out) and (cause := describe_harm(evidence)):
@@ -169,7 +170,8 @@ def _decide_step(view: ClusterView, rollout: Rollout, sample: Sequence[DeviceRec
     is_proven &= all(estimate.is_acceptable for estimate in evidence.estimates)
     is_proven &= rollout.step_index > 0 or not evidence.is_quiet
     suspect = next((item for item in evidence.estimates if item.is_suspect), None)
-    has_passed = is_proven or (has_timed_out and bool(evidence.estimates) and not suspect)
+    has_evidence = bool(evidence.estimates) and not evidence.missing_tiers
+    has_passed = is_proven or (has_timed_out and has_evidence and not suspect)
     next_steps = rollout.steps[rollout.step_index + 1 :]
     if has_passed and next_steps and rollout.elapsed_seconds >= rollout.step_seconds:
         if next_steps[0] < 100:
@@ -178,11 +180,13 @@ def _decide_step(view: ClusterView, rollout: Rollout, sample: Sequence[DeviceRec
         return finish(Outcome.PROMOTED, cause)
     if has_timed_out and suspect:
         return finish(Outcome.ABORTED, f"probably {describe_estimate(suspect)}")
-    if rollout.is_automatic and has_timed_out:
+    has_expired = rollout.elapsed_seconds >= max(OPERATOR_TIMEOUT_SECONDS, timeout_seconds)
+    # The gate waits for a missing tier, because the head would serve on that tier without a test.
+    if rollout.is_automatic and (has_expired or (has_timed_out and not evidence.estimates)):
         record = finish(Outcome.CANCELLED, "too few devices have compared it")
         record = replace(record, comparing_count=evidence.report_count)
         return transitions.release_version(record, view.time + _HOLD_SECONDS)
-    if rollout.elapsed_seconds >= max(OPERATOR_TIMEOUT_SECONDS, timeout_seconds):
+    if has_expired:
         return finish(Outcome.CANCELLED, "no operator has promoted it in 7 days")
     return record
 
@@ -190,14 +194,18 @@ def _decide_step(view: ClusterView, rollout: Rollout, sample: Sequence[DeviceRec
 def _add_look(view: ClusterView, rollout: Rollout, sample: Sequence[DeviceRecord]) -> Rollout:
     period_seconds = _get_period_seconds(view)
     online = _select_recent(view, sample, _ONLINE_PERIODS * period_seconds)
-    expected_counts = Counter(d.enrollment.tier for d in online if _can_compare(view, d))
-    pairs = [
-        Pair(device.enrollment.site, device.enrollment.tier, report)
-        for device in sample
-        if (report := device.progress.serving_report)
-        and report.rollout_number == rollout.number
-        and not device.enrollment.revoked
-    ]
+    # An outage must not lower the expected counts. A device that was silent for the week before the
+    # start has probably been removed.
+    age_seconds = max(view.time - rollout.start_time, 0)
+    pairs, expected = list[Pair](), list[DeviceRecord]()
+    for device in _select_recent(view, sample, age_seconds + OPERATOR_TIMEOUT_SECONDS):
+        enrollment, report = device.enrollment, device.progress.serving_report
+        if report and report.rollout_number == rollout.number:
+            pairs.append(Pair(enrollment.site, enrollment.tier, report))
+        elif not _can_compare(view, device):
+            continue
+        expected.append(device)
+    expected_counts = Counter(device.enrollment.tier for device in expected)
     # A look without a test spends nothing of the false abort rate.
     look_count = rollout.look_count + (len(pairs) >= MINIMUM_REPORT_COUNT)
     evidence = evaluate_pairs(pairs, expected_counts, look_count, view.rollouts.loss_percent)
@@ -205,11 +213,11 @@ def _add_look(view: ClusterView, rollout: Rollout, sample: Sequence[DeviceRecord
     user_count = sum(report.version == rollout.candidate_version for report in reports)
     longest_seconds = 2 * max(_get_look_seconds(rollout), view.control.plan.round_seconds)
     seconds = min(max(view.time - rollout.look_time, 0), longest_seconds)
-    # A timeout without reports opens the gate, so time counts only while enough devices for a
-    # test reach the cluster. After a week, the others have probably been removed.
-    has_waited = view.time - rollout.start_time >= OPERATOR_TIMEOUT_SECONDS
-    contact_count = len(_select_recent(view, sample, seconds + period_seconds))
-    if rollout.is_automatic and contact_count < (1 if has_waited else MINIMUM_REPORT_COUNT):
+    # Time ends steps and causes timeouts, so it counts only while enough devices for a test reach
+    # the cluster. If fewer can compare, and after a week, any device suffices.
+    is_testable = len(expected) >= MINIMUM_REPORT_COUNT and age_seconds < OPERATOR_TIMEOUT_SECONDS
+    devices, required_count = (expected, MINIMUM_REPORT_COUNT) if is_testable else (sample, 1)
+    if len(_select_recent(view, devices, seconds + period_seconds)) < required_count:
         seconds = 0
     return replace(
         rollout,

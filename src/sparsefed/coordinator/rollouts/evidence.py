@@ -131,19 +131,20 @@ def evaluate_pairs(
             harm := _find_site_harm(excesses, site_names.tolist(), level / 2, outlier_count)
         ):
             site_harms.append(harm)
-    is_representative = all(
-        np.count_nonzero(tiers == tier) >= _REPRESENTATIVE_SHARE * count
-        for tier, count in expected_counts.items()
-        if count >= MINIMUM_REPORT_COUNT
-    )
+    missing_tiers = [
+        tier
+        for tier, count in sorted(expected_counts.items())
+        if np.count_nonzero(tiers == tier) < _REPRESENTATIVE_SHARE * count
+    ]
     return Evidence(
         expected_count,
         len(pairs),
         len(site_names),
-        is_representative,
+        not missing_tiers,
         is_quiet,
         tuple(estimates),
         tuple(site_harms),
+        missing_tiers=tuple(t for t in missing_tiers if expected_counts[t] >= MINIMUM_REPORT_COUNT),
     )
 
 

@@ -71,17 +71,19 @@ class Evidence(msgspec.Struct, frozen=True):
     """The result of one look at the sampled devices."""
 
     expected_count: int = 0
-    """The online devices that can report a comparison."""
+    """The devices that can report a comparison, also while they are offline."""
     report_count: int = 0
     site_count: int = 0
     is_representative: bool = False
-    """Whether enough devices of every tier have reported."""
+    """Whether a quarter of every tier has reported."""
     is_quiet: bool = False
     """Whether the day had far smaller errors than usual, as on a holiday, and so proves little."""
     estimates: tuple[Estimate, ...] = ()
     site_harms: tuple[SiteHarm, ...] = ()
     candidate_percent: float = 0.0
     """Of the online devices, those that forecast with the candidate at their last contact."""
+    missing_tiers: tuple[int, ...] = ()
+    """Those that have enough devices for a test, of which under a quarter have reported."""
 
 
 class Rollout(msgspec.Struct, frozen=True, kw_only=True):
@@ -100,7 +102,7 @@ class Rollout(msgspec.Struct, frozen=True, kw_only=True):
     look_time: float
     look_count: int = 0
     elapsed_seconds: float = 0.0
-    """In the present step. An outage of the cluster does not count."""
+    """In the present step. An outage of the cluster or of the devices does not count."""
     evidence: Evidence = Evidence()
 
     @property
@@ -156,6 +158,8 @@ class Rollouts(Record, frozen=True):
     started_count: int = 0
     promoted_count: int = 0
     aborted_count: int = 0
+    promotion_end_time: float = 0.0
+    """Until then, `serving_version` is an operator's promotion, which no gate setting ends."""
 
     def list_named_versions(self) -> set[int]:
         """Return the versions that must stay available. Version 0 needs no data."""

@@ -99,7 +99,7 @@ def cancel_rollout(record: Rollouts, cause: str, time: float) -> Rollouts:
     if record.running is None:
         return record
     finished = FinishedRollout(record.running, Outcome.CANCELLED, cause, time)
-    return finish_rollout(record, finished, time)
+    return finish_rollout(record, finished, max(record.due_time, time))
 
 
 def roll_back(record: Rollouts, target_version: int, new_version: int, time: float) -> Rollouts:
@@ -114,6 +114,7 @@ def roll_back(record: Rollouts, target_version: int, new_version: int, time: flo
         ServingEvent.ROLL_BACK,
         serving_version=None if record.serving_version is None else new_version,
         loss_percent=0.0,
+        promotion_end_time=0.0,
         pins={site: pin for site, pin in record.pins.items() if pin <= target_version},
         saved=saved,
     )
@@ -124,7 +125,7 @@ def reset_for_new_model(record: Rollouts, time: float) -> Rollouts:
     record = cancel_rollout(record, "the model was replaced", time)
     if record.serving_version is not None:
         record = release_version(record, time)
-    return replace(record, due_time=0.0, tags={}, pins={}, saved={})
+    return replace(record, due_time=0.0, promotion_end_time=0.0, tags={}, pins={}, saved={})
 
 
 def _apply_event(record: Rollouts, event: ServingEvent, **changes: Any) -> Rollouts:

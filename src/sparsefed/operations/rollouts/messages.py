@@ -26,11 +26,13 @@ class TagRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """None deletes the tag."""
 
 
-class PinRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class PinRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     site: Annotated[str, msgspec.Meta(min_length=1, max_length=256)] | None
     """None: every site without a pin of its own."""
     version: VersionOrTag | None
     """None removes the pin."""
+    dry_run: bool = False
+    """Refuse an invalid pin, but change nothing."""
 
 
 class GateRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -74,14 +76,19 @@ class RolloutStatus(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def last_abort(self) -> FinishedRollout | None:
-        """The last decision, if the evidence has aborted it, until its baseline is replaced."""
-        decided = [item for item in self.history if item.outcome is not Outcome.CANCELLED]
+        """The last abort by the evidence, until a promotion, or until its baseline is replaced."""
+        decided = [
+            item
+            for item in self.history
+            if item.outcome is Outcome.PROMOTED
+            or (item.outcome is Outcome.ABORTED and not item.is_by_operator)
+        ]
         if not decided or (last := decided[-1]).outcome is not Outcome.ABORTED:
             return None
         is_in_force = self.serving_version == last.rollout.baseline_version
         if self.serving_version is None:  # Without the gate, the head returns at once.
             is_in_force = self.time < last.end_time + SECONDS_PER_DAY
-        return last if is_in_force and not last.is_by_operator else None
+        return last if is_in_force else None
 
 
 def describe_rollouts(view: ClusterView) -> RolloutStatus:

@@ -73,6 +73,9 @@ class RolloutRoutes:
         if body.site is not None:
             check_name("site", body.site)
         site, version = body.site or FLEET_PIN, await self._resolve_version(body.version)
+        if body.dry_run:
+            await changes.set_pin(self._context, site, version, is_dry_run=True)
+            return await self.get_status(request)
         return await self._apply_change(
             request, f"pin/{site}", version, lambda context: changes.set_pin(context, site, version)
         )

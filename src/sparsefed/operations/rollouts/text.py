@@ -101,7 +101,8 @@ def _list_progress_fields(status: RolloutStatus, rollout: Rollout) -> Fields:
     elif rollout.step_index + 1 == len(rollout.steps):
         decision = "it stays at this step until 'sparsefed rollout promote' or 'abort'"
     elif not evidence.is_representative:
-        decision = "none yet: too few reports"
+        tiers = " and ".join(f"{tier} MB" for tier in evidence.missing_tiers)
+        decision = "none yet: too few reports" + (tiers and f" from devices with {tiers}")
     else:
         decision = "none yet" + evidence.is_quiet * ": the load has been too quiet to tell"
     return {
