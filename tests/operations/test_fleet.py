@@ -13,6 +13,7 @@ from sparsefed.coordinator.state.view import read_view
 from sparsefed.errors import InputError
 from sparsefed.operations import fleet
 from sparsefed.operations.enrollment import EnrollmentRequest, InventoryRow, Registrar
+from sparsefed.operations.erasure import erase_devices
 from sparsefed.operations.fleet import FleetMonitor
 from sparsefed.storage.blob_directory import LocalBlobStore
 from sparsefed.storage.sqlite_store import SqliteStore
@@ -143,3 +144,20 @@ async def test_revocation_keeps_concurrent_changes_to_the_records(context, monke
     ]
     assert all(record.enrollment.revoked for record in records)
     assert [record.progress.due_time for record in records] == [START_TIME, None, START_TIME]
+
+
+@pytest.mark.parametrize("scan_seconds", [1, 4])
+async def test_scan_from_before_an_erasure_is_not_reused(context, monkeypatch, scan_seconds):
+    monkeypatch.setattr(fleet, "_SMALL_DEVICE_COUNT", 0)
+    monkeypatch.setattr(fleet, "COMPILED_DEVICE_COUNT", len(DEVICE_IDS))
+    monkeypatch.setattr(fleet, "_SCAN_WAIT_SECONDS", 3600)
+    monkeypatch.setattr(fleet, "_ERASURE_READ_SECONDS", 3600)
+    monitor = FleetMonitor(context, scanner := FleetScanner(context))
+    first_scan = await monitor.get_scan()
+    scanner.end_time = now = scanner.start_time + scan_seconds
+    monkeypatch.setattr(fleet, "time", SimpleNamespace(monotonic=lambda: now))
+    assert await monitor.get_scan() is first_scan
+
+    await erase_devices(context, DEVICE_IDS)
+
+    assert "Oslo" not in (await monitor.get_summary(is_scrape=True)).sites

@@ -36,6 +36,8 @@ _SCAN_WAIT_SECONDS = 3.0
 # After a scan that took longer, a request gets its totals at once, up to this age.
 _SLOW_SCAN_SECONDS, _MAXIMUM_SLOW_AGE_SECONDS = 2.0, 30.0
 _ID_WAIT_SECONDS = 1.0
+# Monitoring must get the last scan without a quorum too.
+_ERASURE_READ_SECONDS = 0.5
 _GROWTH_CHECK_SECONDS = 15.0
 _QUALITY_INTERVAL_SECONDS = 300.0
 
@@ -48,16 +50,26 @@ class FleetMonitor:
         self._scanner = scanner
         self._stored_scan: FleetScan | None = None
         self._store_time = -math.inf
+        self._erasure_revision = 0
         self._task: asyncio.Task[None] | None = None
         self._id_task: asyncio.Task[None] | None = None
 
     async def get_scan(self, reuse_seconds_per_device: float = 0.0) -> FleetScan | None:
         """Return a recent scan. During a slow one, return the previous one, if there is one."""
-        if self._task is None or self._task.done():
-            self._task = asyncio.create_task(self._refresh_scan(reuse_seconds_per_device))
-        if not self._has_recent_slow_scan():
-            await asyncio.wait([self._task], timeout=_SCAN_WAIT_SECONDS)
-        return self._scanner.latest
+        with suppress(MetadataUnavailableError, TimeoutError):
+            async with asyncio.timeout(_ERASURE_READ_SECONDS):
+                self._erasure_revision = await self._scanner.read_erasure_revision()
+        for _ in range(2):  # A running scan may have begun before the erasure.
+            if self._task is None or self._task.done():
+                self._task = asyncio.create_task(self._refresh_scan(reuse_seconds_per_device))
+            task = self._task
+            if self._names_erased_sites() or not self._has_recent_slow_scan():
+                await asyncio.wait([task], timeout=_SCAN_WAIT_SECONDS)
+            if not self._names_erased_sites():
+                return self._scanner.latest
+            if not task.done():
+                break
+        return None
 
     async def get_summary(self, is_scrape: bool = False) -> FleetSummary | None:
         """A scrape accepts a large fleet's summary that is a few minutes old."""
@@ -103,6 +115,10 @@ class FleetMonitor:
         except MetadataUnavailableError as error:
             _logger.warning("fleet_scan_failed", error=str(error))
 
+    def _names_erased_sites(self) -> bool:
+        """Return whether the scanner's last scan is from before the last erasure."""
+        return self._scanner.erasure_revision < self._erasure_revision
+
     def _has_recent_slow_scan(self) -> bool:
         scanner = self._scanner
         return (
@@ -121,6 +137,7 @@ class FleetMonitor:
             min(reuse_seconds_per_device * device_count, _QUALITY_INTERVAL_SECONDS),
         )
         is_recent = time.monotonic() < scanner.start_time + reuse_seconds
+        is_recent &= not self._names_erased_sites()
         return scanner.latest if is_recent and device_count > _SMALL_DEVICE_COUNT else None
 
     async def _refresh_scan(self, reuse_seconds_per_device: float) -> None:

@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from sparsefed.coordinator.devices.erasure import LAST_ERASURE_KEY
 from sparsefed.coordinator.devices.table import RecordTable, TableUnavailableError
 from sparsefed.coordinator.devices.totals import kernel
 from sparsefed.coordinator.devices.totals.directory import DeviceDirectory
@@ -49,6 +50,12 @@ class FleetScanner:
         self.latest: FleetScan | None = None
         self.start_time = self.end_time = 0.0
         """The monotonic times of `latest`."""
+        self.erasure_revision = 0
+        """`read_erasure_revision` at the start of `latest`."""
+
+    async def read_erasure_revision(self) -> int:
+        (entry,) = await self.context.metadata.read([LAST_ERASURE_KEY])
+        return entry.revision if entry else 0
 
     async def poll_scan(self, view: ClusterView) -> FleetScan | None:
         """Like `scan`, but a long scan continues in the background, and a later call returns it."""
@@ -67,6 +74,7 @@ class FleetScanner:
         """Read every row, and classify it at the time and with the settings of `view`."""
         async with self._lock:
             start_time, context, head = time.monotonic(), self.context, view.head
+            erasure_revision = await self.read_erasure_revision()
             generation = (await read_secrets(context)).generation
             rollback_version = await self._find_rollback_version(head)
             untrained_version = max(self._reset_version, head.version - head.model_age)
@@ -83,6 +91,7 @@ class FleetScanner:
             if "forecaster" not in context.manifest.attributes:
                 scan.loss = await self._read_loss(scan)
             self.latest, self.start_time, self.end_time = scan, start_time, time.monotonic()
+            self.erasure_revision = erasure_revision
             return scan
 
     async def read_alarm_sums(self, scan: FleetScan) -> AlarmSums:
