@@ -6,7 +6,7 @@ import pytest
 
 from sparsefed.budget.sites import SiteSettings
 from sparsefed.cli.main import main
-from sparsefed.cluster.config.site_budget_file import load_site_budgets
+from sparsefed.cluster.config.revocation_files import load_pages
 from sparsefed.operations.changes.requests import update_site
 from tests.support.backups import lose_all_disks
 from tests.support.polling import wait_until
@@ -44,7 +44,7 @@ def test_budget_that_a_node_has_recorded_stays_lowered(
     path = create_backup(cluster, tmp_path / "backup", saved_bytes)
     update_site(cluster.client, "Oslo", daily_bytes=later_bytes)
     update_site(cluster.client, "Kyiv", daily_bytes=FLEET_BYTES)
-    wait_until(lambda: "Kyiv" in (load_site_budgets(cluster.config) or {}))
+    wait_until(lambda: b"Kyiv" in b"".join(load_pages(cluster.config)))
     lose_all_disks(cluster)
 
     assert main(["restore", str(path), f"--config={own}"]) == 0
@@ -60,7 +60,7 @@ def test_budget_that_only_the_operator_has_recorded_stays_lowered(cluster, tmp_p
     path = create_backup(cluster, tmp_path / "backup", 8_000_000)
     assert main(["configure", "--site=Oslo", "--daily-bytes=5000000", f"--config={own}"]) == 0
     cluster.cluster.stop()
-    (cluster.config.directory / "site-budgets.json").unlink(missing_ok=True)
+    shutil.rmtree(cluster.config.directory / "revocations", ignore_errors=True)
     lose_all_disks(cluster)
 
     assert main(["restore", str(path), f"--config={own}"]) == 0

@@ -2,6 +2,7 @@
 
 import pytest
 
+from sparsefed.cluster.config.revocation_files import load_pages
 from tests.credentials.test_revocations import (
     KEY,
     SPARE_KEY,
@@ -11,6 +12,7 @@ from tests.credentials.test_revocations import (
     restore_backup,
 )
 from tests.support.operated_cluster import run_operated_cluster
+from tests.support.polling import wait_until
 
 pytestmark = pytest.mark.integration
 
@@ -76,9 +78,10 @@ def test_repeated_revocation_keeps_the_successor_in_a_newer_backup(cluster, tmp_
     assert "b" in list_valid_devices(cluster)
 
 
-@AMBIGUOUS_REPEAT
 def test_replacement_without_a_key_revokes_the_unit_of_a_newer_backup(cluster, tmp_path):
     cluster.client.enroll_devices([("a", "Oslo", 128)], replace_revoked=True)
+    pages = set(cluster.client.list_revocation_pages())
+    wait_until(lambda: pages <= set(load_pages(cluster.config)))
 
     restore_backup(cluster, tmp_path / "newer")
 

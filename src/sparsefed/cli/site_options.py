@@ -2,15 +2,15 @@
 
 import argparse
 import sys
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import msgspec
 
 from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS, SiteSettings
+from sparsefed.cli.operations.revoke import save_revocations
 from sparsefed.cli.options import connect_operator, format_option
-from sparsefed.cluster.config.cluster_config import load_config
-from sparsefed.cluster.config.site_budget_file import save_site_budgets
+from sparsefed.coordinator.devices.restrictions import SITE_SETTING_NAMES
 from sparsefed.errors import InputError
 from sparsefed.operations.changes.requests import update_site
 from sparsefed.operations.client import OperatorClient
@@ -66,13 +66,12 @@ def parse_site_settings(items: Sequence[Sequence[str]]) -> dict[str, dict[str, A
     return changes
 
 
-def record_site_budgets(arguments: argparse.Namespace, sites: Mapping[str, SiteSettings]) -> None:
-    """Save the budgets in the configuration directory, if a cluster can be started from it."""
-    if (config := load_config(arguments.config)).secret_path.exists():
-        try:
-            save_site_budgets(config, sites)
-        except OSError as error:
-            print(f"{config.directory} lacks the sites' budgets: {error}", file=sys.stderr)
+def save_restrictions(
+    arguments: argparse.Namespace, client: OperatorClient, changed_names: Iterable[str]
+) -> None:
+    """Update the configuration directory if a restore must not loosen one of `changed_names`."""
+    if any(name in SITE_SETTING_NAMES for name in changed_names):
+        save_revocations(arguments, client.list_revocation_pages())
 
 
 def change_pin(client: OperatorClient, arguments: argparse.Namespace, has_changes: bool) -> None:
@@ -99,11 +98,7 @@ def configure_site(arguments: argparse.Namespace, setting_changes: dict[str, obj
     with connect_operator(arguments) as client:
         if changes := setting_changes | get_site_changes(arguments):
             update_site(client, arguments.site, **changes)
-        # An empty cluster may await a restore.
-        if changes.keys() & {"daily_bytes", "sharing"} and (
-            (status := client.get_status()).device_count
-        ):
-            record_site_budgets(arguments, status.sites)
+        save_restrictions(arguments, client, changes)
         change_pin(client, arguments, bool(changes))
         status, fleet = client.get_status(), client.get_fleet(arguments.site, limit_sites=True)
     if fleet is not None and arguments.site not in fleet.sites:

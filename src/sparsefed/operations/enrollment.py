@@ -12,13 +12,21 @@ import msgspec
 import structlog
 from msgspec.structs import replace
 
+from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS
 from sparsefed.coordinator.devices.erasure import compute_pseudonym, is_pseudonym
 from sparsefed.coordinator.devices.records import DeviceCounts, DeviceRecord, Enrollment
+from sparsefed.coordinator.devices.restrictions import (
+    Placement,
+    PlacementIndex,
+    create_serial,
+    encode_placement_pages,
+)
 from sparsefed.coordinator.devices.revocations import (
     LAST_PAGE_QUERY,
     Revocation,
     RevocationIndex,
     create_list_puts,
+    create_page_puts,
     create_revocation_puts,
     decode_pages,
     read_pages,
@@ -264,6 +272,7 @@ class Registrar:
         # Every enrollment compares the device counts, so concurrent ones would only conflict.
         self._lock = asyncio.Lock()
         self._revocations = RevocationIndex()
+        self._placements = PlacementIndex()
         self._revocation_entries: list[Entry | None] = []
 
     async def enroll(
@@ -318,6 +327,9 @@ class Registrar:
         if revocation_entries != self._revocation_entries:
             pages = await read_pages(metadata)
             index = await asyncio.to_thread(lambda: RevocationIndex(decode_pages(pages)))
+            for page in pages:
+                if self._placements.add_page(page):
+                    await asyncio.sleep(0)  # The leader shares this event loop.
             self._revocations, self._revocation_entries = index, revocation_entries
         request = request.add_revocations(self._revocations)
         known, revoked_digests = await asyncio.gather(
@@ -327,7 +339,9 @@ class Registrar:
         revoked_digests |= request.revoked_key_digests
         epoch_id = results.get_result(context.model.epoch).epoch_id
         secrets = results.get_result(SECRETS_QUERY)
-        batch = _EnrollmentBatch(view, epoch_id, secrets, revoked_digests, request.sharing)
+        batch = _EnrollmentBatch(
+            view, epoch_id, secrets, revoked_digests, request.sharing, self._placements
+        )
         for count, row in enumerate(rows, 1):
             batch.add_row(row, known.get(row.device_id), request)
             if count % BATCH_SIZE == 0:
@@ -381,8 +395,12 @@ class _EnrollmentBatch:
         cluster_secrets: ClusterSecrets,
         revoked_digests: Collection[bytes | None],
         sharing: Sharing | None,
+        placements: PlacementIndex,
     ) -> None:
         self._sharing = sharing
+        self._placements = placements
+        self._serial = create_serial(placements.last_serial)
+        self._new_placements: list[Placement] = []
         self._epoch_id = epoch_id
         self._revocations: list[Revocation] = []
         """Those that follow from no record of this transaction."""
@@ -416,6 +434,7 @@ class _EnrollmentBatch:
             context.devices.set_counts(transaction, DeviceCounts(self.device_counts))
         transaction.puts |= create_revocation_puts(self.replaced_records | self.skipped_records)
         transaction.puts |= create_list_puts(self._revocations)
+        transaction.puts |= create_page_puts(*encode_placement_pages(self._new_placements))
         return transaction
 
     def add_row(
@@ -454,7 +473,7 @@ class _EnrollmentBatch:
         if device is None or device.record.enrollment.revoked:
             if device is None or request.replace_revoked:
                 self._add_new_device(row, key_digest, device, request.rename_sites)
-                if device and key_digest and self._epoch_id:
+                if device and self._epoch_id:
                     # Another backup may have a valid unit under this ID, which is replaced too.
                     item = Revocation.from_record(device.number, device.record, self._epoch_id)
                     self._revocations.append(replace(item, successor_key_digest=key_digest))
@@ -490,7 +509,7 @@ class _EnrollmentBatch:
             factory_key_digest=key_digest,
             secret_generation=self._cluster_secrets.generation,
             unit_id=generate_unit_id(),
-            shares_nothing=self._shares_nothing(predecessor),
+            shares_nothing=self._shares_nothing(row, predecessor),
         )
         if predecessor:
             if is_rename:
@@ -498,10 +517,16 @@ class _EnrollmentBatch:
             location = _compute_location(predecessor.record.enrollment, row.site, is_rename)
             if location != enrollment.get_location_digest():
                 enrollment = replace(enrollment, location_digest=location)
+        elif (known := self._placements.find_placement(row.device_id)) and known.site == row.site:
+            # A restore has lost the record, but the unit's rows have this location.
+            enrollment = replace(
+                enrollment, location_digest=known.location_digest, has_moved=known.has_moved
+            )
         record = DeviceRecord(enrollment)
         self.device_counts[row.tier] += 1
         self._new_records[number] = record
         if not is_revoked:
+            self._record_placement(enrollment, predecessor)
             self._issue_secret(number, record)
         return number, record
 
@@ -522,7 +547,7 @@ class _EnrollmentBatch:
         record = device.record.replace_enrollment(
             site=row.site,
             factory_key_digest=key_digest,
-            shares_nothing=self._shares_nothing(device),
+            shares_nothing=self._shares_nothing(row, device),
         )
         if row.site != (earlier := device.record.enrollment).site:
             if is_rename:
@@ -536,22 +561,46 @@ class _EnrollmentBatch:
         if key_digest != earlier.factory_key_digest:
             self._keyed_records[device.number] = record
         self._change_record(device, record)
+        self._record_placement(record.enrollment, device)
         self._issue_secret(device.number, record)
 
     def _check_rename(self, old_site: str, new_site: str) -> None:
-        if self._is_unshared(old_site) and not self._is_unshared(new_site):
+        """Raise InputError if `new_site` lacks a restriction of `old_site`."""
+        if (old := self._view.sites.get(old_site)) is None:
+            return
+        new, control = self._view.sites.get(new_site, DEFAULT_SITE_SETTINGS), self._view.control
+        missing = dict[str, object]()
+        if old.sharing == "none" != new.sharing:
+            missing["sharing"] = old.sharing
+        if old.daily_bytes and old.daily_bytes < (new.daily_bytes or control.plan.daily_bytes):
+            missing["daily-bytes"] = old.daily_bytes
+        if old.widening == "off" != new.widening:
+            missing["widening"] = old.widening
+        if missing:
+            settings = [f"{name} {value}" for name, value in missing.items()]
             raise InputError(
-                f"the site {old_site!r} has sharing none. Before the rename, run "
-                f"'sparsefed configure --sharing none --site' with {new_site!r}"
+                f"the site {old_site!r} has {' and '.join(settings)}. Before the rename, run "
+                f"'sparsefed configure --{' --'.join(settings)} --site' with {new_site!r}"
             )
 
-    def _is_unshared(self, site: str) -> bool:
-        return site in self._view.sites and self._view.sites[site].sharing == "none"
+    def _shares_nothing(self, row: InventoryRow, device: StoredDevice | None) -> bool:
+        if self._sharing is not None:
+            return self._sharing == "none"
+        if device is not None and device.record.enrollment.shares_nothing:
+            return True
+        known = self._placements.find_placement(row.device_id)
+        return known is not None and known.shares_nothing
 
-    def _shares_nothing(self, device: StoredDevice | None) -> bool:
-        if self._sharing is None:
-            return device is not None and device.record.enrollment.shares_nothing
-        return self._sharing == "none"
+    def _record_placement(self, enrollment: Enrollment, device: StoredDevice | None) -> None:
+        """Record it if a backup may have another. `device` has had the ID until now."""
+        placement = Placement.from_enrollment(enrollment, self._serial)
+        if known := self._placements.find_placement(enrollment.device_id):
+            is_new = placement != replace(known, serial=self._serial)
+        else:
+            has_other_site = device and device.record.enrollment.site != enrollment.site
+            is_new = bool(has_other_site) or enrollment.shares_nothing
+        if is_new:
+            self._new_placements.append(placement)
 
     def _change_record(self, device: StoredDevice, record: DeviceRecord) -> None:
         if record != device.record:

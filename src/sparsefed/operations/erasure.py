@@ -4,9 +4,16 @@ import asyncio
 from collections.abc import Sequence
 
 from sparsefed.coordinator.devices.erasure import LAST_ERASURE_KEY, compute_pseudonym, erase_record
+from sparsefed.coordinator.devices.restrictions import (
+    Placement,
+    PlacementIndex,
+    create_serial,
+    encode_placement_pages,
+)
 from sparsefed.coordinator.devices.revocations import (
     Revocation,
     create_list_puts,
+    create_page_puts,
     create_revocation_puts,
     decode_pages,
     read_pages,
@@ -41,6 +48,11 @@ async def erase_devices(context: CoordinatorContext, device_ids: Sequence[str]) 
         )
         if redacted := {item.redact(pseudonyms) for item in revocations} - revocations:
             await context.metadata.transact({}, create_list_puts(list(redacted)))
+    # It follows the records, so that no placement ends while its device is valid.
+    index = await asyncio.to_thread(PlacementIndex, await read_pages(context.metadata))
+    serial = create_serial(index.last_serial)
+    if erasures := [Placement(compute_pseudonym(name), serial) for name in device_ids]:
+        await context.metadata.transact({}, create_page_puts(*encode_placement_pages(erasures)))
 
 
 async def _list_ids_without_record(

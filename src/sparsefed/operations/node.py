@@ -53,6 +53,3 @@ class NodeInterface:
     rotated_device_authorities: tuple[str, ...] = ()
     """All authorities whose devices the gateways serve, from the first rotation on."""
     lacks_quorum: Callable[[], bool] = bool
-    load_site_budgets: Callable[[], dict[str, int] | None] = lambda: None
-    load_unshared_sites: Callable[[], tuple[str, ...]] = tuple
-    """Those that the node's configuration directory has recorded."""

@@ -20,6 +20,7 @@ from sparsefed.cli.site_options import (
     change_pin,
     configure_site,
     get_site_changes,
+    save_restrictions,
 )
 from sparsefed.coordinator.rollouts.records import FLEET_PIN, Gate
 from sparsefed.errors import InputError
@@ -36,12 +37,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--budget-share", type=float, metavar="X", help="with --model: its part of the budget"
     )
-    parser.add_argument(
-        "--widening",
-        choices=[*WIDENINGS, _AUTOMATIC],
-        help="when devices with --capacity widen their link, in the fleet or at --site "
-        f"(default: {DEFAULT_WIDENING})",
-    )
+    add_widening_argument(parser, f"in the fleet or at --site (default: {DEFAULT_WIDENING})")
     parser.add_argument(
         "--pin-version",
         type=parse_version,
@@ -89,19 +85,27 @@ def add_setting_arguments(parser: argparse.ArgumentParser) -> None:
     )
 
 
+def add_widening_argument(parser: argparse.ArgumentParser, scope: str) -> None:
+    parser.add_argument(
+        "--widening",
+        choices=[*WIDENINGS, _AUTOMATIC],
+        help=f"when devices with --capacity widen their link, {scope}",
+    )
+
+
 def get_setting_changes(arguments: argparse.Namespace) -> dict[str, object]:
     changes = {name: value for name, value in vars(arguments).items() if name in SETTING_OPTIONS}
     if (share := getattr(arguments, "budget_share", None)) is not None:
         changes["budget_share"] = share
     if addresses := getattr(arguments, "device_addresses", None):
         changes["device_addresses"] = None if addresses == [_AUTOMATIC] else addresses
+    if widening := getattr(arguments, "widening", None):
+        changes["widening"] = None if widening == _AUTOMATIC else widening
     return changes
 
 
 def run_command(arguments: argparse.Namespace) -> int:
     changes = get_setting_changes(arguments)
-    if arguments.widening is not None:
-        changes["widening"] = None if arguments.widening == _AUTOMATIC else arguments.widening
     if "control_share" in arguments:
         if arguments.site is not None:
             raise InputError("--control-share applies to the whole fleet, so it takes no --site")
@@ -111,6 +115,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         return 0
     with connect_operator(arguments) as client:
         state = client.update_settings(**changes) if changes else client.get_status()
+        save_restrictions(arguments, client, changes)
         change_pin(client, arguments, bool(changes))
         rollouts = client.set_gate(arguments.gate) if arguments.gate else client.get_rollouts()
     for name, (parse_number, _) in SETTING_OPTIONS.items():

@@ -4,6 +4,7 @@ import argparse
 import sys
 from pathlib import Path
 
+from sparsefed.cli.operations.revoke import save_revocations
 from sparsefed.cli.options import StoreOnceAction, add_config_argument, connect_operator
 from sparsefed.cli.privacy_options import add_sharing_argument
 from sparsefed.cli.site_moves import add_rename_argument, report_moves
@@ -64,6 +65,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             moved_ids.extend,
             arguments.sharing,
         )
+        save_revocations(arguments, client.list_revocation_pages())
     report_moves(moved_ids)
     output_directory, keeps_sharing = arguments.output_directory, arguments.sharing is None
     if arguments.inventory:

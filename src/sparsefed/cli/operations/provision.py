@@ -52,12 +52,12 @@ def run_command(arguments: argparse.Namespace) -> int:
                 rename_sites=arguments.rename_sites,
                 sharing=arguments.sharing,
             )
+            save_revocations(arguments, client.list_revocation_pages())
             report_moves(moved_ids)
             for device_id in reused_key_ids:
                 notice = f"{device_id} has the factory key of a revoked unit, which is valid again."
                 print(notice, file=sys.stderr)
             if skipped_ids:
-                save_revocations(arguments, client.list_revocation_pages())
                 _report_skipped_rows(
                     list(client.get_devices(sorted({*skipped_ids} - {*erased_ids})))
                 )

@@ -14,6 +14,7 @@ from sparsefed.cli.options import (
     connect_operator,
     format_option,
 )
+from sparsefed.cli.site_options import save_restrictions
 from sparsefed.cluster.config.initial_weights import read_initial_weights
 from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
@@ -59,6 +60,7 @@ def run_command(arguments: argparse.Namespace) -> int:
                 client, manifest, weights, changes, arguments.allow_below_quorum, status
             )
             outcome = f"{'now' if is_new else 'already'} trains this model"
+        save_restrictions(arguments, client, ["daily_bytes"])  # An undo can change it too.
         status = client.get_status()
     print(
         f"The cluster {outcome}, from version {status.model_version}: "

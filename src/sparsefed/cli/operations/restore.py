@@ -2,34 +2,39 @@
 
 import argparse
 import time
-from collections.abc import Mapping
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
-from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS, SiteSettings
+from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS
 from sparsefed.cli.operations.backup import describe_backup
-from sparsefed.cli.operations.configure import add_setting_arguments, get_setting_changes
+from sparsefed.cli.operations.configure import (
+    add_setting_arguments,
+    add_widening_argument,
+    get_setting_changes,
+)
 from sparsefed.cli.operations.revoke import save_revocations
 from sparsefed.cli.options import add_config_argument, connect_operator
-from sparsefed.cli.site_options import parse_site_settings, record_site_budgets
+from sparsefed.cli.site_options import parse_site_settings
 from sparsefed.cluster.config.cluster_config import ClusterConfig, load_config
-from sparsefed.cluster.config.revocation_files import collect_revocations
-from sparsefed.cluster.config.site_budget_file import load_site_budgets, load_unshared_sites
+from sparsefed.cluster.config.revocation_files import load_pages
 from sparsefed.cluster.rotation.certificates import register_authorities
 from sparsefed.cluster.rotation.configuration_state import read_certificate_stage
-from sparsefed.coordinator.devices.revocations import encode_pages
+from sparsefed.coordinator.devices.restrictions import FLEET_SETTING_NAMES, SITE_SETTING_NAMES
+from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.errors import InputError
 from sparsefed.operations.backup.archive import spool_archive
 from sparsefed.operations.backup.messages import DirectoryState
 from sparsefed.operations.backup.restore import decode_view
 from sparsefed.operations.backup.transfer import restore_backup, verify_backup
+from sparsefed.operations.cluster_status import ClusterStatus
 from sparsefed.operations.inventory import read_device_ids, read_key_digests
 
 _LOSS_NOTICE = """\
 Lost: all later updates, versions, enrollments and settings, every named token, and the
-revocations that no configuration directory has recorded.
-Configure again what you did not pass to this command, enroll later devices again, repeat
-each later --sharing none, and create the named tokens again with 'sparsefed token create'.
+revocations and restrictions that no configuration directory has recorded.
+Configure again what you did not pass to this command, enroll later devices again, and create
+the named tokens again with 'sparsefed token create'.
 Devices are locked out if this configuration directory lacks a later rotation:
   of the certificates: all that have connected or enrolled since, even with a factory key;
   of the cluster secret: those of them without a factory key.
@@ -64,13 +69,15 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     parser.add_argument("--pause", action="store_true", help="train only after 'sparsefed resume'")
     add_setting_arguments(parser)
+    add_widening_argument(parser, "in the fleet")
     parser.add_argument(
         "--site-setting",
         nargs=3,
         metavar=("SITE", "NAME", "VALUE"),
         action="append",
         default=[],
-        help="set daily-bytes, training-hours, time-zone, sharing or paused of a site; repeatable",
+        help="set daily-bytes, training-hours, time-zone, sharing, widening or paused of a site; "
+        "repeatable",
     )
     parser.epilog = (
         "All nodes must be running on empty data directories. Revocations and settings are in "
@@ -98,20 +105,17 @@ def run_command(arguments: argparse.Namespace) -> int:
             return 0
         with connect_operator(arguments) as client:
             config = load_config(arguments.config)
-            directory, recorded = _read_directory_state(config), collect_revocations(config, client)
-            view, was_complete, revocations, later_revoked_ids = restore_backup(
+            view, was_complete, later_revoked_ids, placed_count = restore_backup(
                 client,
                 path,
                 revoked_ids,
                 changes,
-                directory=directory,
-                revocations=recorded,
+                directory=_read_directory_state(config),
+                directory_pages=load_pages(config),
                 revoked_keys=revoked_keys,
                 site_changes=site_changes,
             )
-    save_revocations(
-        arguments, encode_pages([item for item in revocations if item not in recorded])
-    )
+            save_revocations(arguments, client.list_revocation_pages())
     # A node whose directory is from the middle of a rotation now drops the revoked authority.
     with suppress(InputError):  # A directory that is older than the nodes' knows of none.
         register_authorities(load_config(arguments.config))
@@ -123,40 +127,34 @@ def run_command(arguments: argparse.Namespace) -> int:
         print(
             f"Devices that were revoked after the backup, and stay so: {len(later_revoked_ids):,}."
         )
+    if placed_count:
+        print(f"Devices that keep a later site or sharing than the backup's: {placed_count:,}.")
     print(_LOSS_NOTICE)
     with connect_operator(arguments) as client:
-        if (sites := client.get_status().sites) != view.sites:
-            record_site_budgets(arguments, sites)
-            _report_site_budgets(view.sites, sites)
-        if was_complete:  # The earlier command may have ended before it saved them.
-            save_revocations(arguments, client.list_revocation_pages())
+        _report_restrictions(view, client.get_status())
         if client.request("GET", "/v1/restore/restricted-overlap", None, float) > time.time():
             print(_KEYLESS_REFUSAL)
     return 0
 
 
-def _report_site_budgets(
-    saved: Mapping[str, SiteSettings], sites: Mapping[str, SiteSettings]
-) -> None:
-    for name in sorted({*saved, *sites}):
-        saved_bytes, daily_bytes = (
-            item.get(name, DEFAULT_SITE_SETTINGS).daily_bytes or "auto" for item in (saved, sites)
+def _report_restrictions(saved: ClusterView, status: ClusterStatus) -> None:
+    _report_changes("The fleet", saved.control.settings, status.settings, FLEET_SETTING_NAMES)
+    for name in sorted({*saved.sites, *status.sites}):
+        before, after = (
+            item.get(name, DEFAULT_SITE_SETTINGS) for item in (saved.sites, status.sites)
         )
-        if daily_bytes != saved_bytes:
-            print(f"The site {name!r} has daily_bytes = {daily_bytes}, not {saved_bytes}.")
-        saved_sharing, sharing = (
-            item.get(name, DEFAULT_SITE_SETTINGS).sharing or "updates" for item in (saved, sites)
-        )
-        if sharing != saved_sharing:
-            print(f"The site {name!r} has sharing = {sharing}, not {saved_sharing}.")
+        _report_changes(f"The site {name!r}", before, after, SITE_SETTING_NAMES)
+
+
+def _report_changes(subject: str, saved: object, current: object, names: Iterable[str]) -> None:
+    for name in names:
+        default = "updates" if name == "sharing" else "auto"
+        saved_value, value = (getattr(item, name) or default for item in (saved, current))
+        if value != saved_value:
+            print(f"{subject} has {name} = {value}, not {saved_value}.")
 
 
 def _read_directory_state(config: ClusterConfig) -> DirectoryState | None:
     if not config.secret_path.exists():  # The holder of a named token needs no secret.
         return None
-    return DirectoryState(
-        read_certificate_stage(config),
-        config.load_secrets(),
-        load_site_budgets(config),
-        load_unshared_sites(config),
-    )
+    return DirectoryState(read_certificate_stage(config), config.load_secrets())

@@ -35,4 +35,7 @@ def save_revocations(arguments: argparse.Namespace, pages: Iterable[bytes]) -> N
         try:
             save_pages(config, pages)
         except OSError as error:
-            print(f"{config.directory} lacks the revocations: {error}", file=sys.stderr)
+            print(
+                f"{config.directory} lacks the revocations and restrictions: {error}",
+                file=sys.stderr,
+            )

@@ -1,12 +1,23 @@
-"""Gives the metadata and a node's configuration directory the revocations that either has."""
+"""Gives the metadata and a node's directory the revocations and restrictions of both."""
 
 import asyncio
 
 import numpy as np
 import structlog
+from aiohttp import web
+from aiohttp.typedefs import Handler
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig
 from sparsefed.cluster.config.revocation_files import list_page_paths, load_page, save_pages
+from sparsefed.cluster.config.site_budget_file import convert_site_budget_file
+from sparsefed.coordinator.devices.restrictions import (
+    FLEET_SETTING_NAMES,
+    SITE_SETTING_NAMES,
+    SettingEntry,
+    create_serial,
+    encode_setting_pages,
+    list_site_entries,
+)
 from sparsefed.coordinator.devices.revocations import (
     LAST_PAGE_KEY,
     compute_page_name,
@@ -18,13 +29,21 @@ from sparsefed.coordinator.devices.revocations import (
 from sparsefed.coordinator.devices.store import DeviceStore
 from sparsefed.coordinator.devices.summary_row import REVOKED
 from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.view import read_view
 from sparsefed.errors import InputError
+from sparsefed.operations.change_guard import IS_CHANGE_WITHOUT_HEADER
+from sparsefed.operations.connection import LAST_CHANGE_HEADER
+from sparsefed.storage.hedging import discard_outcome
 from sparsefed.storage.metadata import Entry, MetadataStore
 from sparsefed.storage.watches import repeat_on_change
 
 _SCAN_KEY = "cluster/revocations-scanned"
 """Exists once the devices that releases before 0.3.1 have revoked are recorded."""
+_SETTINGS_RECORDED_KEY = "cluster/settings-recorded"
+"""Exists once the settings that a release up to 0.4.0 has stored are recorded."""
 _PAGE_SIZE = 8192
+# The change is committed, so a slow disk must not make its request time out.
+_SAVE_TIMEOUT_SECONDS = 2.0
 
 _logger = structlog.get_logger()
 
@@ -38,26 +57,83 @@ async def store_saved_revocations(config: ClusterConfig, metadata: MetadataStore
             await metadata.transact({}, create_page_puts(load_page(path)))
         except (OSError, InputError) as error:  # Each node and the operator have a copy.
             _logger.error("revocations_not_loaded", error=str(error))
-    if missing_paths:  # The node may have missed an erasure, or the cluster may have.
+    try:
+        converted_pages = convert_site_budget_file(config)
+    except InputError as error:
+        _logger.error("revocations_not_loaded", error=str(error))
+        converted_pages = []
+    for page in converted_pages:
+        await metadata.transact({}, create_page_puts(page))
+    if (
+        missing_paths or converted_pages
+    ):  # The node may have missed an erasure, or the cluster may have.
         await replace_redacted_pages(metadata)
 
 
-async def maintain_revocation_files(config: ClusterConfig, context: CoordinatorContext) -> None:
+async def record_earlier_settings(context: CoordinatorContext) -> None:
+    """Call it before the node serves, so that the settings cannot be those of a restore."""
+    metadata = context.metadata
+    while not any(await metadata.read([_SETTINGS_RECORDED_KEY])):
+        view = await read_view(context)
+        comparisons = {context.fleet.settings.key: view.revisions.settings}
+        comparisons[_SETTINGS_RECORDED_KEY] = 0
+        entries, serial = [], create_serial(0)
+        if any(view.control.device_counts.values()):  # Otherwise it may await a restore.
+            entries = list_site_entries(view.sites, SITE_SETTING_NAMES, serial) + [
+                SettingEntry.from_value(None, name, getattr(view.control.settings, name), serial)
+                for name in FLEET_SETTING_NAMES
+            ]
+        # All pages together can exceed the size of a transaction.
+        writes = [*map(create_page_puts, encode_setting_pages(entries).values())]
+        for puts in [*writes, {_SETTINGS_RECORDED_KEY: b""}]:
+            if not await metadata.transact(comparisons, puts):
+                break
+
+
+class PageSaver:
+    """Copies the pages of the metadata to a node's configuration directory."""
+
+    def __init__(self, config: ClusterConfig, metadata: MetadataStore) -> None:
+        self._config = config
+        self._metadata = metadata
+        self._lock = asyncio.Lock()
+        self._saved_entry: Entry | None = None
+
+    async def save_new_pages(self) -> None:
+        async with self._lock:
+            (last_entry,) = await self._metadata.read([LAST_PAGE_KEY])
+            if last_entry == self._saved_entry:
+                return
+            try:
+                await asyncio.to_thread(save_pages, self._config, await read_pages(self._metadata))
+                self._saved_entry = last_entry
+            except OSError as error:
+                remedy = f"let the node read and write {self._config.directory}"
+                _logger.error("configuration_not_saved", error=str(error), remedy=remedy)
+
+    @web.middleware
+    async def save_before_response(
+        self, request: web.Request, handler: Handler
+    ) -> web.StreamResponse:
+        """A named token's holder has no directory that could record a confirmed change."""
+        response = await handler(request)
+        if LAST_CHANGE_HEADER in request.headers or request.get(IS_CHANGE_WITHOUT_HEADER):
+            task = asyncio.create_task(self.save_new_pages())
+            task.add_done_callback(discard_outcome)
+            await asyncio.wait([task], timeout=_SAVE_TIMEOUT_SECONDS)
+        return response
+
+
+async def maintain_revocation_files(
+    config: ClusterConfig, context: CoordinatorContext, saver: PageSaver | None = None
+) -> None:
     """Save each revocation, also one that the node has missed."""
     metadata = context.metadata
-    saved_entry: Entry | None = None
+    page_saver = saver or PageSaver(config, metadata)
 
     async def save_revocations() -> None:
-        nonlocal saved_entry
-        last_entry, scan_entry = await metadata.read([LAST_PAGE_KEY, _SCAN_KEY])
-        if last_entry != saved_entry:
-            try:
-                await asyncio.to_thread(save_pages, config, await read_pages(metadata))
-                saved_entry = last_entry
-            except OSError as error:
-                remedy = f"let the node read and write {config.directory}"
-                _logger.error("configuration_not_saved", error=str(error), remedy=remedy)
-        if scan_entry is None:
+        await page_saver.save_new_pages()
+        if not any(await metadata.read([_SCAN_KEY])):
             await _record_revoked_devices(metadata, context.devices)
 
     await repeat_on_change(metadata, [LAST_PAGE_KEY], save_revocations)

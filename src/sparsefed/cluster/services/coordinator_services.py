@@ -11,7 +11,6 @@ from aiohttp.typedefs import Handler, Middleware
 from sparsefed.cluster.config.credential_files import read_certificate
 from sparsefed.cluster.config.initial_weights import read_initial_weights
 from sparsefed.cluster.config.lattice import check_lattice
-from sparsefed.cluster.config.site_budget_file import load_site_budgets, load_unshared_sites
 from sparsefed.cluster.config.tls import create_gateway_context
 from sparsefed.cluster.node.current_model import (
     load_current_model,
@@ -32,10 +31,11 @@ from sparsefed.cluster.rotation.configuration_state import (
     read_configuration_state,
 )
 from sparsefed.cluster.rotation.revocation_sync import (
+    PageSaver,
     maintain_revocation_files,
+    record_earlier_settings,
     store_saved_revocations,
 )
-from sparsefed.cluster.rotation.site_budget_sync import maintain_site_budget_file
 from sparsefed.cluster.services.membership_changes import MembershipChanges
 from sparsefed.cluster.services.shared_secret import check_secret
 from sparsefed.coordinator.clock.driver import ClockDriver
@@ -112,6 +112,8 @@ async def run_controller(node: Node) -> None:
         credentials = _encrypt_credentials(node, stores.metadata)
         certificates, initialized = NodeCertificates(node, stores.metadata), asyncio.Event()
         application.middlewares.append(_create_startup_middleware(node, initialized))
+        page_saver = PageSaver(node.cluster_config, context.metadata)
+        application.middlewares.append(page_saver.save_before_response)
         application.add_routes([*clock_routes, *certificates.list_routes()])
         if isinstance(stores, ReplicatedStores):
             application.add_routes(MembershipChanges(node, stores).list_routes())
@@ -121,8 +123,9 @@ async def run_controller(node: Node) -> None:
             await node.life_cycle.wait_for_phase(*RECOVERED_PHASES)
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(maintain_configuration(node, context.metadata))
-                tasks.create_task(maintain_revocation_files(node.cluster_config, context))
-                tasks.create_task(maintain_site_budget_file(node.cluster_config, context))
+                tasks.create_task(
+                    maintain_revocation_files(node.cluster_config, context, page_saver)
+                )
                 tasks.create_task(watch_model(node, context))
                 tasks.create_task(certificates.watch_rotation())
                 await leader.run()
@@ -160,6 +163,7 @@ async def _initialize_cluster(
                 await reload_if_replaced(node, context)
                 cluster_time = (await read_view(context)).time
                 await record_first_configuration(context.metadata, interface, cluster_time)
+                await record_earlier_settings(context)
             node.life_cycle.apply_event(Event.CONFIGURATION_CHECKED)
             return
         except (MetadataUnavailableError, BlobUnavailableError):
@@ -232,8 +236,6 @@ def _create_interface(node: Node, stores: Stores, context: CoordinatorContext) -
         list_nodes=partial(list_nodes, node, stores),
         get_unready_reason=node.get_unready_reason,
         lacks_quorum=lambda: node.is_waiting_for_quorum() or bool(node.state.is_isolated),
-        load_site_budgets=partial(load_site_budgets, config),
-        load_unshared_sites=partial(load_unshared_sites, config),
         initial_weights_path=config.find_initial_weights(),
         rotated_device_authorities=tuple(
             read_certificate(config.get_device_authority_path(generation))

@@ -3,6 +3,7 @@
 It consists of immutable pages that are named by their hash, so copies merge without conflicts.
 It can only deny: no page makes a credential valid. Once a page has the pseudonym of an erased
 device, every holder replaces each page that names the device with the same redacted one.
+Other pages have the entries of `restrictions`.
 """
 
 import asyncio
@@ -15,6 +16,7 @@ from msgspec.structs import replace
 
 from sparsefed.coordinator.devices.erasure import PSEUDONYM_PREFIX, compute_pseudonym, is_pseudonym
 from sparsefed.coordinator.devices.records import DeviceRecord
+from sparsefed.coordinator.devices.restrictions import find_bucket, merge_pages
 from sparsefed.coordinator.state.transactions import RecordQuery
 from sparsefed.protocol.credentials import generate_enrollment_id
 from sparsefed.storage.metadata import MetadataStore, get_key_range, get_prefix_end, scan_pages
@@ -25,6 +27,7 @@ LAST_PAGE_KEY = "cluster/last-revocation"
 LAST_PAGE_QUERY = RecordQuery(LAST_PAGE_KEY, lambda entry: entry)
 PAGE_PREFIX = "cluster/revocation/"
 
+_SETTING_PREFIX = PAGE_PREFIX + "settings/"
 _PAGE_SIZE = 1000
 _PAGES_PER_READ = 32
 
@@ -144,7 +147,7 @@ def list_pseudonyms(revocations: Iterable[Revocation]) -> set[str]:
 
 
 def redact_pages(pages: Collection[bytes]) -> dict[bytes, bytes]:
-    """Return each page's replacement without the IDs that `pages` have erased. Most are equal."""
+    """Return each page's replacement, without erased IDs or superseded settings. Most are equal."""
     marker = PSEUDONYM_PREFIX.encode()
     pseudonyms = list_pseudonyms(decode_pages(page for page in pages if marker in page))
     replacements = {page: page for page in pages}
@@ -152,7 +155,7 @@ def redact_pages(pages: Collection[bytes]) -> dict[bytes, bytes]:
         content = msgspec.json.decode(page, type=_Page)
         if (devices := [item.redact(pseudonyms) for item in content.devices]) != content.devices:
             replacements[page] = msgspec.json.encode(replace(content, devices=devices))
-    return replacements
+    return replacements | merge_pages(pages)
 
 
 def decode_exchanges(pages: Iterable[bytes]) -> dict[int, list[ContestedExchange]]:
@@ -172,9 +175,15 @@ def compute_page_name(page: bytes) -> str:
     return xxhash.xxh3_128_hexdigest(page)
 
 
-def create_page_puts(page: bytes) -> dict[str, bytes]:
-    name = compute_page_name(page)
-    return {PAGE_PREFIX + name: page, LAST_PAGE_KEY: name.encode()}
+def get_page_key(page: bytes) -> str:
+    """The pages of one bucket of settings have a prefix, so that a change reads only those."""
+    prefix = PAGE_PREFIX if (bucket := find_bucket(page)) is None else f"{_SETTING_PREFIX}{bucket}/"
+    return prefix + compute_page_name(page)
+
+
+def create_page_puts(*pages: bytes) -> dict[str, bytes]:
+    puts = {get_page_key(page): page for page in pages}
+    return puts | {LAST_PAGE_KEY: compute_page_name(pages[-1]).encode()} if pages else {}
 
 
 def create_revocation_puts(
@@ -185,8 +194,7 @@ def create_revocation_puts(
 
 
 def create_list_puts(revocations: list[Revocation]) -> dict[str, bytes]:
-    pages = encode_pages(revocations)
-    return {key: value for page in pages for key, value in create_page_puts(page).items()}
+    return create_page_puts(*encode_pages(revocations))
 
 
 async def read_redacted_pages(metadata: MetadataStore) -> list[bytes]:
@@ -199,12 +207,24 @@ async def replace_redacted_pages(metadata: MetadataStore) -> None:
     replacements = await asyncio.to_thread(redact_pages, await read_pages(metadata))
     for page, replacement in replacements.items():
         if replacement != page:
-            key_range = get_key_range(PAGE_PREFIX + compute_page_name(page))
+            key_range = get_key_range(get_page_key(page))
             await metadata.transact({}, create_page_puts(replacement), [key_range])
 
 
+async def read_setting_pages(metadata: MetadataStore, bucket: str | None = None) -> list[bytes]:
+    """Return the pages of `bucket`, or of all buckets."""
+    prefix = _SETTING_PREFIX if bucket is None else f"{_SETTING_PREFIX}{bucket}/"
+    # A change replaces a page, so a scan of several snapshots could miss both versions.
+    key_range = prefix, get_prefix_end(prefix)
+    return [entry.value for entry in await metadata.read_range(*key_range)]
+
+
 async def read_pages(metadata: MetadataStore) -> list[bytes]:
-    key_range = PAGE_PREFIX, get_prefix_end(PAGE_PREFIX)
+    return [*await _scan_device_pages(metadata), *await read_setting_pages(metadata)]
+
+
+async def _scan_device_pages(metadata: MetadataStore) -> list[bytes]:
+    key_range = PAGE_PREFIX, _SETTING_PREFIX  # It follows every hexadecimal name.
     return [
         entry.value
         async for entries in scan_pages(metadata, key_range, _PAGES_PER_READ)

@@ -11,6 +11,7 @@ from sparsefed.budget.pace import Pace
 from sparsefed.budget.planner import check_cohort_size
 from sparsefed.budget.progress import Progress
 from sparsefed.budget.settings import Settings, apply_changes
+from sparsefed.coordinator.devices.restrictions import select_fleet_values
 from sparsefed.coordinator.leader.checkpoint_format import check_checkpoint_size
 from sparsefed.coordinator.leader.master import MasterModel
 from sparsefed.coordinator.leader.merge import Merge
@@ -33,6 +34,7 @@ from sparsefed.coordinator.state import records
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import apply_settings, set_plan
 from sparsefed.coordinator.state.control_parts import split_control
+from sparsefed.coordinator.state.restriction_log import record_settings
 from sparsefed.coordinator.state.site_budgets import check_sites
 from sparsefed.coordinator.state.view import ClusterView, write_head
 from sparsefed.errors import InputError
@@ -112,6 +114,8 @@ async def publish_replacement(
     transaction, parts = set_plan(context, view, control), split_control(control)
     transaction.comparisons |= comparisons
     context.fleet.set_settings(transaction, parts.settings)
+    values = select_fleet_values(view.control, control, replacement.setting_changes)
+    await record_settings(context.metadata, transaction, {None: values})
     context.model.set_observations(transaction, parts.observations)
     if head.rollouts_digest:
         rollouts = reset_for_new_model(view.rollouts, view.time)

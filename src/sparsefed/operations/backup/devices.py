@@ -20,6 +20,7 @@ from sparsefed.coordinator.devices.records import (
     encode_record,
     select_model,
 )
+from sparsefed.coordinator.devices.restrictions import PlacementIndex
 from sparsefed.coordinator.devices.revocations import ContestedExchange
 from sparsefed.coordinator.devices.summary_row import REVOKED, SUMMARY_BYTES, SUMMARY_DTYPE
 from sparsefed.operations.backup.messages import RECORD_PAGE_SIZE, RecordBatch
@@ -52,6 +53,7 @@ class RecordEditor:
         receipts: Mapping[int, Mapping[int, Receipt]],
         id_hashes: NDArray[np.uint32],
         revoked_ids: Collection[str],
+        placements: PlacementIndex,
     ) -> None:
         """`id_hashes` are those of all records. The operator has named `revoked_ids`.
 
@@ -59,11 +61,15 @@ class RecordEditor:
         """
         self.device_numbers: dict[str, int] = {}
         """The current number of each ID that is revoked, named or used twice, among others."""
+        self.placements = placements
+        self.placed_count = 0
+        """The devices that a placement has given another site or sharing."""
         self._history = history
         self._receipts = receipts
         self._revoked_ids = revoked_ids
         id_hashes.sort()
         names = [*revoked_ids, *(item.device_id for item in history.revocations)]
+        names += (item.device_id for item in placements.list_placements())
         self._id_hashes = {*id_hashes[1:][id_hashes[1:] == id_hashes[:-1]].tolist()}
         self._id_hashes.update(map(get_original_hash, names))
         digests = filter(None, (item.factory_key_digest for item in history.revocations))
@@ -85,6 +91,9 @@ class RecordEditor:
             for model_id, receipts in self._receipts.items():
                 if receipt := receipts.get(number):
                     record = _add_receipt(record, model_id, receipt)
+            saved = record.enrollment
+            if placement := self.placements.find_placement(device_id):
+                record = placement.apply_to_record(record)
             is_replaced = number != self.device_numbers.get(device_id, number)
             device = self._history.identify_device(number, record)
             if self._history.decide_revocation(
@@ -95,6 +104,10 @@ class RecordEditor:
                 record = record.replace_enrollment(revoked=True)
                 if device.device_id != device_id:  # It was erased after the backup.
                     record = erase_record(record)
+            else:
+                final = record.enrollment
+                is_same = (saved.site, saved.shares_nothing) == (final.site, final.shares_nothing)
+                self.placed_count += not is_same
             for exchange in exchanges.get(number, ()):
                 record = exchange.apply_to_record(record)
             values[number - batch.first_number] = encode_record(record)

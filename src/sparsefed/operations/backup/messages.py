@@ -6,6 +6,7 @@ from typing import Any
 import msgspec
 
 from sparsefed.coordinator.devices.records import Receipt
+from sparsefed.coordinator.devices.restrictions import SettingEntry
 from sparsefed.coordinator.fleet.records import Clock
 from sparsefed.coordinator.state import records
 from sparsefed.protocol.messages import DEFAULT_MODEL_ID
@@ -66,12 +67,10 @@ class BackupContents(msgspec.Struct, frozen=True):
 
 
 class DirectoryState(msgspec.Struct, frozen=True):
-    """The rotations and budgets in the operator's directory, which the nodes' may lack."""
+    """The rotations in the operator's directory, which the nodes' may lack."""
 
     certificate_stage: int
     secrets: records.ClusterSecrets
-    site_budgets: dict[str, int] | None = None
-    unshared_sites: tuple[str, ...] = ()
 
 
 class RestoreRequest(msgspec.Struct, frozen=True):
@@ -87,13 +86,15 @@ class RestoreRequest(msgspec.Struct, frozen=True):
     sites: bytes | None = None
     """The backup's value of `SITES_KEY`, whose budgets the settings must fit."""
     revocation_pages: tuple[bytes, ...] = ()
-    """In the last request: the revocations that the cluster has not recorded yet."""
+    """In the last request: the revocations and placements that the cluster lacks."""
     site_changes: dict[str, dict[str, Any]] = {}
     """Fields of `SiteSettings`, by site."""
     chunks: tuple[BlobPointer, ...] = ()
     """In the last request: the blobs with the device records, in the order of their numbers."""
     added_models: dict[int, list[bytes]] = {}
     """By model ID, the backup's values of `MODEL_KEY`, `OBSERVATIONS_KEY` and `PLAN_KEY`."""
+    recorded_settings: tuple[SettingEntry, ...] = ()
+    """Those of the backup and of the operator's directory. The cluster has those of the nodes."""
 
 
 class EntryRequest(msgspec.Struct, frozen=True):

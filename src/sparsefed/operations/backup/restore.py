@@ -12,7 +12,7 @@ from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
-from sparsefed.budget.settings import apply_changes
+from sparsefed.budget.settings import apply_changes, get_default_daily_bytes
 from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS, SiteSettings
 from sparsefed.coordinator.devices.keys import DEVICE_COUNTS_KEY
 from sparsefed.coordinator.devices.log_checkpoints import read_next_chunk_version, write_seed_chunk
@@ -21,11 +21,18 @@ from sparsefed.coordinator.devices.log_pages import start_log
 from sparsefed.coordinator.devices.records import (
     DeviceCounts,
 )
-from sparsefed.coordinator.devices.revocations import create_page_puts
-from sparsefed.coordinator.fleet.keys import CLOCK_KEY, RESTORE_KEY, SETTINGS_KEY
+from sparsefed.coordinator.devices.restrictions import (
+    SITE_SETTING_NAMES,
+    SettingIndex,
+    SettingValue,
+    decode_settings,
+    encode_setting_pages,
+)
+from sparsefed.coordinator.devices.revocations import create_page_puts, read_setting_pages
+from sparsefed.coordinator.fleet.keys import CLOCK_KEY, RESTORE_KEY, SETTINGS_KEY, SITES_KEY
 from sparsefed.coordinator.fleet.records import Clock, Restore, Sites, StoredSettings
 from sparsefed.coordinator.models.epochs import create_epoch
-from sparsefed.coordinator.models.keys import EPOCH_KEY, HEAD_KEY
+from sparsefed.coordinator.models.keys import EPOCH_KEY, HEAD_KEY, ROLLOUTS_KEY
 from sparsefed.coordinator.models.records import Epoch, Head, Observations, StoredModel, StoredPlan
 from sparsefed.coordinator.models.store import ModelStore
 from sparsefed.coordinator.state.cluster_secrets import (
@@ -50,6 +57,7 @@ from sparsefed.coordinator.state.records import (
     decode_value,
     encode_value,
 )
+from sparsefed.coordinator.state.restriction_log import record_settings
 from sparsefed.coordinator.state.schema import (
     BackupPolicy,
     decode_control,
@@ -60,6 +68,7 @@ from sparsefed.coordinator.state.site_budgets import check_sites, check_sites_af
 from sparsefed.coordinator.state.transactions import Transaction
 from sparsefed.coordinator.state.view import ClusterView, Revisions
 from sparsefed.errors import InputError
+from sparsefed.model.manifest import Manifest
 from sparsefed.operations.backup.messages import (
     BackupHeader,
     EntryRequest,
@@ -67,7 +76,7 @@ from sparsefed.operations.backup.messages import (
     RestoreRequest,
     compute_credential_digest,
 )
-from sparsefed.operations.backup.sites import restore_sites
+from sparsefed.operations.backup.sites import restore_sites, select_fleet_restrictions
 from sparsefed.operations.node import NodeInterface
 from sparsefed.protocol.manifest_transfer import decompress_manifest
 from sparsefed.storage.blob_directory import KEY_PATTERN
@@ -121,7 +130,9 @@ class Restorer:
             )
             previous = decode_value(Restore, entry.value) if entry else None
             comparisons = {RESTORE_KEY: entry.revision if entry else 0}
+            deleted_keys = [SETTINGS_KEY]
             if head and settings and counts:
+                deleted_keys += SITES_KEY, ROLLOUTS_KEY  # A backup without them would keep these.
                 if previous and previous.restore_id == request.restore_id:
                     return False
                 _check_empty(
@@ -139,7 +150,9 @@ class Restorer:
                 )
             # Not earlier: after a complete restore, a pending replacement changes the model.
             await self._create_final_values(request)
-            if await self._metadata.transact(comparisons, puts, [get_key_range(SETTINGS_KEY)]):
+            if await self._metadata.transact(
+                comparisons, puts, [*map(get_key_range, deleted_keys)]
+            ):
                 return True
 
     async def write_blobs(self, restore_id: str, blobs: Mapping[str, memoryview]) -> dict[str, int]:
@@ -179,7 +192,9 @@ class Restorer:
         if settings and _is_restore(entry, request.restore_id):
             return  # The response to an earlier attempt was lost.
         comparisons = await self._read_comparisons(request.restore_id)
-        for page in request.revocation_pages:  # After a conflict, the last transaction fails too.
+        setting_pages = encode_setting_pages(request.recorded_settings).values()
+        # After a conflict, the last transaction fails too.
+        for page in (*request.revocation_pages, *setting_pages):
             await self._metadata.transact(comparisons, create_page_puts(page))
         comparisons[SECRETS_KEY] = secrets.revision if secrets else 0
         incarnations = await self._check_chunks(request.chunks)
@@ -187,6 +202,7 @@ class Restorer:
         for model in decode_view(request.header).control.models.added:
             puts |= await _start_epoch(ModelStore(self._metadata, model.model_id))
         transaction = Transaction(comparisons | incarnations, puts)
+        await record_settings(self._metadata, transaction, _select_recorded_values(request))
         await start_log(self._metadata, transaction, request.chunks)
         if not await transaction.commit(self._metadata):
             await self.finish_restore(request)
@@ -228,6 +244,12 @@ class Restorer:
         epoch = create_epoch(epoch.model_digest, view.head.version, epoch.earlier_model_digests)
         # The oldest backups have no configuration.
         configuration = header.configuration or await self._node.read_configuration_state()
+        pages = await read_setting_pages(self._metadata)
+        recorded = SettingIndex([*request.recorded_settings, *decode_settings(pages)])
+        automatic_bytes = get_default_daily_bytes(self._get_manifest(request, view).parameter_count)
+        restrictions = select_fleet_restrictions(view.control.settings, recorded, automatic_bytes)
+        is_budget_recorded = "daily_bytes" in restrictions.keys() - request.setting_changes.keys()
+        request = replace(request, setting_changes=restrictions | request.setting_changes)
         values = {
             HEAD_KEY: amend_replacement(view.head, request.setting_changes),
             CLOCK_KEY: clock,
@@ -236,15 +258,29 @@ class Restorer:
             LAST_BACKUP_KEY: replace(configuration, backup_time=header.time),
         }
         puts = {key: encode_value(record) for key, record in values.items() if record}
-        return puts | self._create_settings(request, view)
+        try:
+            return puts | self._create_settings(request, view, recorded)
+        except InputError as error:
+            if not is_budget_recorded:
+                raise
+            raise InputError(
+                f"{error}. The fleet's daily_bytes was lowered to "
+                f"{restrictions['daily_bytes'] or automatic_bytes} after the backup; "
+                "--daily-bytes overrides that"
+            ) from error
 
-    def _create_settings(self, request: RestoreRequest, view: ClusterView) -> dict[str, bytes]:
+    def _get_manifest(self, request: RestoreRequest, view: ClusterView) -> Manifest:
+        if not view.head.model_version:
+            return self._context.manifest
+        if request.model is None:
+            raise InputError("use 'sparsefed restore' of the nodes' release")
+        return decompress_manifest(decode_value(StoredModel, request.model).manifest)
+
+    def _create_settings(
+        self, request: RestoreRequest, view: ClusterView, recorded: SettingIndex
+    ) -> dict[str, bytes]:
         """Return the fleet's and the sites' settings with the operator's changes."""
-        manifest, control = self._context.manifest, view.control
-        if view.head.model_version:
-            if request.model is None:
-                raise InputError("use 'sparsefed restore' of the nodes' release")
-            manifest = decompress_manifest(decode_value(StoredModel, request.model).manifest)
+        manifest, control = self._get_manifest(request, view), view.control
         if request.setting_changes:
             settings = apply_changes(control.settings, request.setting_changes)
             check_model_settings(control, settings)
@@ -255,14 +291,7 @@ class Restorer:
             control = replace(
                 control, models=control.models.replace_settings(model.model_id, paused)
             )
-        records = [self._node.load_site_budgets()]
-        records += [request.directory.site_budgets] if request.directory else []
-        recorded = [budgets for budgets in records if budgets is not None]
-        unshared_sites = {*self._node.load_unshared_sites()}
-        unshared_sites.update(request.directory.unshared_sites if request.directory else ())
-        sites = restore_sites(
-            view.sites, request.site_changes, recorded, control.plan.daily_bytes, unshared_sites
-        )
+        sites = restore_sites(view.sites, request.site_changes, recorded, view.control, control)
         changed_sites = {
             name: site
             for name, site in sites.items()
@@ -368,6 +397,14 @@ async def _start_epoch(model: ModelStore) -> dict[str, bytes]:
     epoch, head = await model.read_epoch(), await model.read_head() or Head()
     epoch = create_epoch(epoch.model_digest, head.version, epoch.earlier_model_digests)
     return {model.epoch.key: encode_value(epoch)}
+
+
+def _select_recorded_values(request: RestoreRequest) -> dict[str | None, dict[str, SettingValue]]:
+    """Return the operator's options by site. A backup's own values are no new choice."""
+    values = dict[str | None, dict[str, SettingValue]]()
+    for site, changes in [(None, request.setting_changes), *request.site_changes.items()]:
+        values[site] = {name: changes[name] for name in SITE_SETTING_NAMES if name in changes}
+    return values
 
 
 def _is_restore(entry: Entry | None, restore_id: str) -> bool:

@@ -12,6 +12,12 @@ import xxhash
 from msgspec.structs import replace
 
 from sparsefed.coordinator.devices.erasure import compute_pseudonym
+from sparsefed.coordinator.devices.restrictions import (
+    PlacementIndex,
+    SettingIndex,
+    decode_settings,
+    encode_placement_pages,
+)
 from sparsefed.coordinator.devices.revocations import (
     PAGE_PREFIX,
     Revocation,
@@ -70,10 +76,10 @@ class RestoreResult(NamedTuple):
     """The state in the backup."""
     was_complete: bool
     """Whether an earlier call had finished this restore, so that nothing was changed."""
-    revocations: Sequence[Revocation] = ()
-    """Those that the restored cluster has recorded."""
     later_revoked_ids: Sequence[str] = ()
-    """Those that were revoked because of the argument `revocations`."""
+    """Those that were revoked because of a recorded revocation."""
+    placed_count: int = 0
+    """The devices that have a later site or sharing than the backup's."""
 
 
 class VerifiedBackup(NamedTuple):
@@ -114,21 +120,26 @@ def restore_backup(
     simulated_clock: Clock | None = None,
     directory: DirectoryState | None = None,
     report_repair: Callable[[str], None] = print,
-    revocations: Iterable[Revocation] = (),
+    directory_pages: Iterable[bytes] = (),
     revoked_keys: Iterable[tuple[str, bytes]] = (),
     site_changes: dict[str, dict[str, Any]] | None = None,
 ) -> RestoreResult:
     """Load `path` into an empty cluster. It serves only once the changes are in force too.
 
     `revoked_keys` has the factory key digests of some `revoked_ids`, which the backup may lack.
+    The revocations and restrictions of `directory_pages` apply beside the cluster's own.
     """
     revoked_ids, changes = set(revoked_ids), dict(setting_changes or {})
     keys = sorted(revoked_keys)
-    revocations = [*revocations, *itertools.starmap(Revocation.from_factory_key, keys)]
+    known_pages = [*directory_pages, *client.list_revocation_pages()]
+    revocations = [
+        *decode_pages(known_pages),
+        *itertools.starmap(Revocation.from_factory_key, keys),
+    ]
     keyless_ids = revoked_ids - dict(keys).keys()
     revocations += map(Revocation.from_device_id, keyless_ids)
     index, history, editor = verify_backup(
-        path, keyless_ids, report_repair, revocations, revoked_ids
+        path, keyless_ids, report_repair, revocations, revoked_ids, known_pages
     )
     header, model = index.header, index.values.get(MODEL_KEY)
     options = [header.backup_id, revoked_ids, changes, site_changes or {}, *keys]
@@ -144,7 +155,13 @@ def restore_backup(
         ]
         for added in view.control.models.added
     }
-    request = replace(request, site_changes=site_changes or {}, added_models=added_models)
+    recorded = SettingIndex(decode_settings([*known_pages, *index.revocation_pages]))
+    request = replace(
+        request,
+        site_changes=site_changes or {},
+        added_models=added_models,
+        recorded_settings=tuple(recorded.list_entries()),
+    )
     if not client.request_binary("POST", "/v1/restore/begin", request, bool):
         return RestoreResult(view, was_complete=True)
     route, incarnations = f"/v1/restore/{request.restore_id}", dict[str, int]()
@@ -171,11 +188,14 @@ def restore_backup(
     chunks = tuple(post_in_parallel(client, f"{route}/records", batches, BlobPointer))
     all_revocations = sorted(history.revocations, key=msgspec.json.encode)
     # The next backup must have every revocation that this restore has applied.
-    stored = decode_pages(client.list_revocation_pages())
+    stored = decode_pages(stored_pages := client.list_revocation_pages())
     pages = encode_pages([item for item in all_revocations if item not in stored])
+    stored_placements = set(PlacementIndex(stored_pages).list_placements())
+    placements = editor.placements.list_placements()
+    pages += encode_placement_pages(item for item in placements if item not in stored_placements)
     request = replace(request, revocation_pages=tuple(pages), chunks=chunks)
     client.request_binary("POST", "/v1/restore/finish", request, object)
-    return RestoreResult(view, False, all_revocations, history.later_revoked_ids)
+    return RestoreResult(view, False, history.later_revoked_ids, editor.placed_count)
 
 
 def verify_backup(
@@ -184,16 +204,18 @@ def verify_backup(
     report_repair: Callable[[str], None] = print,
     revocations: Iterable[Revocation] = (),
     revoked_ids: Collection[str] = (),
+    pages: Iterable[bytes] = (),
 ) -> VerifiedBackup:
     """Read all of `path`. Raise InputError if it cannot be restored or lacks one of `device_ids`.
 
-    The result's editor applies `revocations`, and revokes `device_ids` and `revoked_ids`.
+    The result's editor applies `revocations` and the placements of `pages`, and revokes
+    `device_ids` and `revoked_ids`.
     """
     index, required_ids = BackupIndex(str(path)), set(device_ids)
     for _ in index.verify_parts(read_archive(path)):
         pass
     history = index.create_history(revocations)
-    editor = index.create_editor(history, required_ids.union(revoked_ids))
+    editor = index.create_editor(history, required_ids.union(revoked_ids), pages)
     editor.index_records(part for part in read_archive(path) if isinstance(part, RecordBatch))
     known_ids = editor.device_numbers.keys()
     erased_ids = {name for name in required_ids if compute_pseudonym(name) in known_ids}

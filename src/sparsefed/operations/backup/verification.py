@@ -8,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from sparsefed.coordinator.devices.records import Receipt
+from sparsefed.coordinator.devices.restrictions import PlacementIndex
 from sparsefed.coordinator.devices.revocations import (
     PAGE_PREFIX,
     Revocation,
@@ -72,9 +73,9 @@ class BackupIndex:
         """A sentence for each change that was made to `header` or `values`."""
         self.head_versions: dict[int, int] = {}
         """By model ID."""
+        self.revocation_pages: list[bytes] = []
         self._name = name
         self._blob_sizes: dict[str, int] = {}
-        self._revocation_pages: list[bytes] = []
         self._receipts: dict[int, dict[int, Receipt]] = {}
         self._id_hashes = array("I")
 
@@ -107,35 +108,42 @@ class BackupIndex:
         """Return the backup's revocations together with the recorded `revocations`."""
         epoch = decode_value(Epoch, self.values[EPOCH_KEY])
         revocations = list(revocations)
-        pseudonyms = list_pseudonyms([*revocations, *decode_pages(self._revocation_pages)])
+        pseudonyms = list_pseudonyms([*revocations, *decode_pages(self.revocation_pages)])
         history = RevocationHistory(revocations, epoch.epoch_id, pseudonyms)
-        for page in self._revocation_pages:
+        for page in self.revocation_pages:
             history.add_page(page)
         return history
 
     def create_editor(
-        self, history: RevocationHistory, revoked_ids: Collection[str]
+        self, history: RevocationHistory, revoked_ids: Collection[str], pages: Iterable[bytes]
     ) -> RecordEditor:
-        return RecordEditor(history, self._receipts, np.array(self._id_hashes), revoked_ids)
+        """The editor applies the placements of the backup and of `pages`."""
+        placements = PlacementIndex([*self.revocation_pages, *pages])
+        id_hashes = np.array(self._id_hashes)
+        return RecordEditor(history, self._receipts, id_hashes, revoked_ids, placements)
 
     def prepare_entries(self, batch: EntryBatch) -> dict[str, bytes]:
         """Return the values of `batch` as a restore writes them."""
         values = select_values(batch.values, BackupPolicy.COPIED)
         if MODEL_KEY in values:
             values[MODEL_KEY] = self.values[MODEL_KEY]  # It may be repaired.
+        if SITES_KEY not in self.values:
+            values.pop(SITES_KEY, None)
         return values
 
     def _add_entry(self, key: str, value: bytes) -> None:
         if find_schema(key) is None:
             raise InputError(f"{self._name} was written by a later release: it has the key {key!r}")
         if key.startswith(PAGE_PREFIX):
-            self._revocation_pages.append(value)
+            self.revocation_pages.append(value)
         else:
             self.values[key] = value
 
     def _repair_header(self) -> None:
         """0.2.0 read the sites after the head, and omitted the blobs that the head points to."""
         view, values = decode_view(self.header), self.values
+        if self.header.required_release and not view.control.sites_digest:
+            values.pop(SITES_KEY, None)  # A restore by 0.4.0 has left those of the empty cluster.
         sites = values.get(SITES_KEY)
         if sites and (digest := compute_digest(sites)) != view.control.sites_digest:
             values |= encode_control(replace(view.control, sites_digest=digest))

@@ -7,10 +7,12 @@ import msgspec
 from msgspec.structs import asdict
 
 from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS, SiteSettings
+from sparsefed.coordinator.devices.restrictions import select_site_values
 from sparsefed.coordinator.fleet.records import Sites
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control_parts import split_control
 from sparsefed.coordinator.state.model_shares import check_other_models
+from sparsefed.coordinator.state.restriction_log import record_settings
 from sparsefed.coordinator.state.site_budgets import check_sites
 from sparsefed.coordinator.state.view import compare_plan, read_view
 from sparsefed.errors import InputError
@@ -49,6 +51,8 @@ async def change_site(context: CoordinatorContext, request: SiteRequest) -> Site
         return None
     transaction = compare_plan(context, view)
     context.fleet.set_sites(transaction, split_control(view.control).settings, Sites(sites))
+    values = select_site_values(settings, request.changes)
+    await record_settings(context.metadata, transaction, {request.site: values})
     # After a change of the plan alone, `request.observed_revision` is still valid.
     is_committed = await transaction.commit(context.metadata)
     return settings if is_committed else await change_site(context, request)
