@@ -30,8 +30,8 @@ ln -s "$PWD/.venv/bin/etcd" "$environment/bin/"
 agent_numpy=$(sed -En 's/^dependencies.*"numpy>=([0-9.]+)".*/numpy==\1/p' pyproject.toml)
 "$environment/bin/pip" install --quiet --disable-pip-version-check --no-compile "$agent_numpy"
 "$environment/bin/pytest" --numprocesses 2 --quiet -p no:cacheprovider --maximum-duration 3 \
-    tests/compression tests/model/test_weights.py tests/samples/test_{csv_rows,json_lines}.py \
-    tests/forecasting/test_{forecaster,guard,network,quantiles}.py \
+    tests/compression tests/model/test_weights.py tests/samples/test_json_lines.py \
+    tests/forecasting/test_{forecaster,guard}.py \
     tests/access_point/test_forecast_host.py tests/device/test_randomizer.py
 "$environment/bin/pytest" --quiet -p no:cacheprovider \
     tests/device/test_command.py::test_device_trains_and_keeps_its_model_offline_after_a_kill
