@@ -371,6 +371,7 @@ class Runner:
         response = self._transport.post(body, response_bytes, payload)
         size = framing.decode_reply_size(response.read(framing.REPLY_PREFIX_BYTES))
         reply = framing.decode_reply(response.read(size))
+        self._reporter.receive_emergency_stop(reply)  # Each later step can raise.
         if response.remaining_bytes != sum(part.length for part in reply.parts):
             raise DecodeError(f"the parts do not add up to {response.remaining_bytes} bytes")
         if reply.identity is None:

@@ -305,7 +305,7 @@ class Reply:
     model_id: int = DEFAULT_MODEL_ID
     """That of the request."""
     widening: int = 0
-    """In the reply to a check-in: the index in `widening.WIDENINGS`."""
+    """The index in `widening.WIDENINGS`. The reply to an upload has only that of `off`."""
     boot_spread_seconds: int = 0
     """A device that is overdue at its boot makes its contact at a random time within these."""
     serving: ServingAssignment | None = None

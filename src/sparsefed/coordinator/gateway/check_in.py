@@ -161,10 +161,9 @@ def _add_announcements(
         control.alarm_curve, control.alarm_limit, record.progress.surge_report
     ):
         fields["surge_threshold"] = threshold
-    site = context.view.sites.get(record.enrollment.site)
     if membership.reporting_group:
         fields["impact_group"] = membership.reporting_group
-    widening = (site.widening if site else None) or control.settings.widening
+    widening = context.get_widening(record)
     if membership.group is ImpactGroup.REACTIVE and widening != "off":
         widening = "reactive"
     if widening:

@@ -19,6 +19,7 @@ from sparsefed.process.cores import count_usable_cores
 from sparsefed.protocol import priority
 from sparsefed.protocol.messages import Reply
 from sparsefed.protocol.tiers import get_shell_count
+from sparsefed.protocol.widening import WIDENINGS, Widening
 from sparsefed.units import SECONDS_PER_HOUR
 
 ROLLBACK_SECONDS = 6.0 * SECONDS_PER_HOUR
@@ -119,8 +120,15 @@ class RequestContext:
             return round_seconds
         return round_seconds * max(math.ceil(self.boot_spread_seconds / round_seconds), 1)
 
+    def get_widening(self, record: DeviceRecord) -> Widening | None:
+        """Return the setting of the device's site, or else that of the fleet."""
+        site = self.view.sites.get(record.enrollment.site)
+        return (site.widening if site else None) or self.view.control.settings.widening
+
     def create_reply(self, record: DeviceRecord, **fields: Any) -> Reply:
         plan, clock = self.view.control.plan, self.view.clock
+        if self.get_widening(record) == "off":  # The emergency stop cannot wait for a check-in.
+            fields["widening"] = WIDENINGS.index("off")
         return Reply(
             time=self.view.convert_to_utc(self.time),
             day=record.ledger.day,
