@@ -107,12 +107,14 @@ def test_commands_name_the_cause_of_a_refusal_and_a_new_model_drops_all_names(cl
         (("rollout", "start", 1, "--step-hours", "nan"), "must be a finite number"),
         (("tag", 1, "--name", "Z\udcfcrich"), r"b'Z\xfcrich' is not UTF-8"),
         (("configure", "--site", "site1", "--pin-version", 1, "--daily-bytes", 5), "daily_bytes"),
-        (("configure", "--site", "site1", "--pin-version", 9, "--pause"), "but not the pin"),
+        (("configure", "--site", "site1", "--pin-version", 9, "--pause"), "version 9 is not"),
+        (("configure", "--quorum", 7, "--pin-version", 999), "version 999 is not available"),
         (("rollout", "start", 1), "the rollout of version 2 is running"),
         (("configure", "--site", "site1", "--gate", "on"), "applies to the whole fleet"),
     ]:
         assert cause in cluster.read_error(*arguments)
-    assert not cluster.client.get_rollouts().pins
+    status = cluster.client.get_status()
+    assert (status.rollouts.pins, status.sites, status.plan.quorum) == ({}, {}, 2)
     assert np.array_equal(*map(cluster.client.download_lattice, ("stable", 2)))
     assert "promoted: an operator" in cluster.read_output("rollout", "promote")
     assert "no rollout is running" in cluster.read_error("rollout", "abort")

@@ -74,6 +74,12 @@ def save_restrictions(
         save_revocations(arguments, client.list_revocation_pages())
 
 
+def check_pin(client: OperatorClient, arguments: argparse.Namespace) -> None:
+    """Raise InputError for a pin that `change_pin` would refuse after the settings have changed."""
+    if arguments.pin_version not in (None, "auto"):
+        client.set_pin(arguments.site, arguments.pin_version, dry_run=True)
+
+
 def change_pin(client: OperatorClient, arguments: argparse.Namespace, has_changes: bool) -> None:
     """A pin is a request of its own. It follows the settings, whose refusal changes nothing."""
     if (version := arguments.pin_version) is None:
@@ -97,6 +103,7 @@ def configure_site(arguments: argparse.Namespace, setting_changes: dict[str, obj
         raise InputError("--gate applies to the whole fleet, not to --site")
     with connect_operator(arguments) as client:
         if changes := setting_changes | get_site_changes(arguments):
+            check_pin(client, arguments)
             update_site(client, arguments.site, **changes)
         save_restrictions(arguments, client, changes)
         change_pin(client, arguments, bool(changes))

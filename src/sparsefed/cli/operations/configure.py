@@ -18,6 +18,7 @@ from sparsefed.cli.options import (
 from sparsefed.cli.site_options import (
     add_site_arguments,
     change_pin,
+    check_pin,
     configure_site,
     get_site_changes,
     save_restrictions,
@@ -114,6 +115,8 @@ def run_command(arguments: argparse.Namespace) -> int:
         configure_site(arguments, changes)
         return 0
     with connect_operator(arguments) as client:
+        if changes:
+            check_pin(client, arguments)
         state = client.update_settings(**changes) if changes else client.get_status()
         save_restrictions(arguments, client, changes)
         change_pin(client, arguments, bool(changes))
