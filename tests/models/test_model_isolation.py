@@ -116,7 +116,7 @@ def test_model_inherits_nothing_from_one_that_had_its_id_before_a_restore(
     fleet.run_hours(12)
 
     assert trainer.call_count == call_count > 0
-    assert not rows_path.exists()
+    assert list(rows_path.parent.parent.glob("*/history")) == [rows_path]
     third = device.trainers["third"]
     assert third.agent.updates.sequence == third.call_count > 0
 

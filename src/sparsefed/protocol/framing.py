@@ -15,7 +15,7 @@ Kind 2 is signed with the old secret, and kinds 3 and 4 with an empty one.
 
 Response with status 200: message size (u16), `Reply`, and the bytes of its parts. No other status
 carries a verdict: 400 malformed or digest mismatch, 401 unauthenticated, 404 not `POST /`, 409 the
-credential must be renewed, 410 no model has the ID, 413 too large, 426 `upgrade_required`, 500 an
+credential must be renewed, 410 a removed model, 413 too large, 426 `upgrade_required`, 500 an
 unexpected error (logged as `request_failed`), 503 overloaded, without quorum or waiting for a
 restore (`Retry-After` has the delay in seconds).
 

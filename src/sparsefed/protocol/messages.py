@@ -22,7 +22,7 @@ from enum import IntEnum
 from sparsefed.compression.update import Compression
 from sparsefed.protocol.binary import encode_record
 from sparsefed.protocol.impact import ImpactCounts
-from sparsefed.protocol.models import AnnouncedModel
+from sparsefed.protocol.models import AnnouncedModel, RemovedModel
 from sparsefed.protocol.serving import Comparison, ServingAssignment
 from sparsefed.protocol.slack import FULL_SEGMENT_BYTES
 from sparsefed.protocol.surges import SurgeCounts
@@ -197,6 +197,8 @@ class CheckIn:
     """Even if `day` has ended, `spent_bytes` limit the response until the reply has been read."""
     is_comparison_only: bool = False
     """It follows a finished contact, and starts no transfer."""
+    inactive_model_ids: tuple[int, ...] = ()
+    """For the default model: the added ones whose state the device keeps without running them."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -319,6 +321,9 @@ class Reply:
     """The added models for the device's tier, if the check-in had the checksum of others."""
     impact_group: int = 0
     """In the reply to a check-in: the `ImpactGroup` under which to count. 0: count nothing."""
+    removed_models: tuple[RemovedModel, ...] = ()
+    """Those with one of `CheckIn.inactive_model_ids`, and the latest ones if `models` replaces a
+    list. Only these lose their state on the device."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -21,6 +21,21 @@ class AnnouncedModel:
     """Its guaranteed share of the budget, in units of 1 / `SHARE_RESOLUTION`."""
 
 
+@dataclass(frozen=True, slots=True)
+class RemovedModel:
+    """A model that `remove-model` has deleted. A restore can give its ID to another one."""
+
+    model_id: int
+    name_checksum: int = 0
+    """From `compute_name_checksum`. 0 matches every name: release 0.4.0 did not record it."""
+
+    def matches_checksum(self, model_id: int, name_checksum: int) -> bool:
+        return model_id == self.model_id and self.name_checksum in (0, name_checksum)
+
+    def matches_model(self, model: AnnouncedModel) -> bool:
+        return self.matches_checksum(model.model_id, compute_name_checksum(model.name))
+
+
 def compute_name_checksum(name: str) -> int:
     """Return `CheckIn.model_checksum` for the added model `name`."""
     return zlib.crc32(name.encode())

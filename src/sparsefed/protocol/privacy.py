@@ -30,6 +30,7 @@ ALLOWED_FIELDS = (
     "model_id",
     "serving_version",
     "model_checksum",
+    "inactive_model_ids",
     "withheld_bytes",
     "carried_withheld_bytes",
     "shares_nothing",

@@ -20,6 +20,7 @@ from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
 from sparsefed.operations.changes.requests import replace_model, undo_replacement
 from sparsefed.operations.client import OperatorClient
+from sparsefed.protocol.tiers import TIERS
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -47,6 +48,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         raise InputError(f"--undo defines the model, so it excludes {format_option(names[0])}")
     with connect_operator(arguments) as client, client.order_changes():
         status = client.get_status()
+        earlier_tier = status.settings.minimum_tier or TIERS[0]
         if 0 < status.staged_update_count < status.plan.quorum and not arguments.allow_below_quorum:
             print(f"Waiting for the quorum of version {status.version}.", file=sys.stderr)
         if arguments.undo:
@@ -67,6 +69,11 @@ def run_command(arguments: argparse.Namespace) -> int:
         f"{status.parameter_count:,} parameters, "
         f"{status.plan.daily_bytes:,} bytes per device and day."
     )
+    if (tier := status.settings.minimum_tier or 0) > earlier_tier:
+        print(
+            f"Devices with less than {tier} MB no longer run it, because it does not fit their "
+            "memory. They keep the previous model's state."
+        )
     if status.previous_model_version is not None:
         print(f"--undo returns to the model of version {status.previous_model_version}.")
     return 0

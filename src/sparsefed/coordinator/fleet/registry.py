@@ -10,7 +10,13 @@ from msgspec.structs import replace
 from sparsefed.budget.settings import Settings
 from sparsefed.errors import InputError
 from sparsefed.protocol.messages import DEFAULT_MODEL_ID
-from sparsefed.protocol.models import DEFAULT_MODEL_NAME, SHARE_RESOLUTION, AnnouncedModel
+from sparsefed.protocol.models import (
+    DEFAULT_MODEL_NAME,
+    SHARE_RESOLUTION,
+    AnnouncedModel,
+    RemovedModel,
+    compute_name_checksum,
+)
 
 MODEL_SETTING_NAMES = (
     "cohort_size",
@@ -40,6 +46,8 @@ class AddedModel(msgspec.Struct, frozen=True, array_like=True):
 class ModelRegistry(msgspec.Struct, frozen=True, array_like=True):
     added: tuple[AddedModel, ...] = ()
     last_id: int = DEFAULT_MODEL_ID
+    removed_checksums: tuple[tuple[int, int], ...] = ()
+    """The ID and `compute_name_checksum` of each model that was removed after release 0.4.0."""
 
     @property
     def default_share(self) -> float:
@@ -50,6 +58,17 @@ class ModelRegistry(msgspec.Struct, frozen=True, array_like=True):
 
     def list_removed_ids(self) -> list[int]:
         return sorted(set(range(self.last_id + 1)).difference(self.list_ids()))
+
+    def list_removals(self) -> list[RemovedModel]:
+        """Return them in the order of their removal."""
+        unnamed_ids = set(self.list_removed_ids()).difference(dict(self.removed_checksums))
+        removals = [RemovedModel(model_id) for model_id in sorted(unnamed_ids)]
+        return removals + [RemovedModel(*item) for item in self.removed_checksums]
+
+    def remove_model(self, model: AddedModel) -> "ModelRegistry":
+        removal = model.model_id, compute_name_checksum(model.name)
+        added = tuple(other for other in self.added if other.model_id != model.model_id)
+        return replace(self, added=added, removed_checksums=(*self.removed_checksums, removal))
 
     def find_by_id(self, model_id: int) -> AddedModel | None:
         return next((model for model in self.added if model.model_id == model_id), None)

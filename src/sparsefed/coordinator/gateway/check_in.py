@@ -24,6 +24,7 @@ from sparsefed.coordinator.downloads.catch_up import (
 from sparsefed.coordinator.gateway import allowance, ledger, privacy, selection
 from sparsefed.coordinator.gateway.credentials import KEY_SERIAL_BYTES
 from sparsefed.coordinator.gateway.decision import Decision, RequestContext
+from sparsefed.coordinator.gateway.model_announcements import describe_models
 from sparsefed.coordinator.gateway.verdicts import decide_query
 from sparsefed.coordinator.impact.reports import (
     NO_MEMBERSHIP,
@@ -55,7 +56,6 @@ from sparsefed.protocol.messages import (
     UpdateHeader,
     Verdict,
 )
-from sparsefed.protocol.models import FIRST_AGENT_VERSION_CODE, compute_model_checksum
 from sparsefed.protocol.serving import ServingAssignment
 from sparsefed.protocol.widening import WIDENINGS
 
@@ -152,11 +152,8 @@ def _add_announcements(
     addresses = control.settings.device_addresses or ()
     if check_in.address_checksum != compute_address_checksum(addresses):
         fields["addresses"] = addresses
-    if (control.models.added or check_in.model_checksum) and not record.model_id:
-        models = control.models.list_announcements(record.enrollment.tier)
-        is_changed = check_in.model_checksum != compute_model_checksum(models)
-        if is_changed and check_in.agent_version >= FIRST_AGENT_VERSION_CODE:
-            fields["models"] = models
+    if not record.model_id:
+        fields |= describe_models(control.models, record.enrollment.tier, check_in)
     if threshold := compute_threshold(
         control.alarm_curve, control.alarm_limit, record.progress.surge_report
     ):

@@ -16,7 +16,8 @@ from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.model_contexts import load_context
 from sparsefed.coordinator.state.records import ClusterSecrets
 from sparsefed.coordinator.state.shared_read import SharedRead
-from sparsefed.coordinator.state.view import ModelChangedError
+from sparsefed.coordinator.state.view import ModelChangedError, read_view
+from sparsefed.protocol.binary import DecodeError
 from sparsefed.protocol.messages import CheckIn, UpdateHeader
 
 
@@ -49,6 +50,7 @@ class ModelAdmissions(Admission):
                 context = await load_context(self._context, model_id)
             except ModelChangedError:
                 self._added.pop(model_id, None)
+                await self._refuse_lost_model(message)
                 raise
             if model_id not in self._added or self._added[model_id]._context is not context:
                 self._added[model_id] = Admission(context, self._secrets, self._exchange_recorder)
@@ -81,6 +83,18 @@ class ModelAdmissions(Admission):
             super().cancel_request(request)
         elif admission := self._added_requests.pop(id(request), None):
             admission.cancel_request(request)
+
+    async def _refuse_lost_model(self, message: CheckIn | UpdateHeader) -> None:
+        """Raise DecodeError if a finished restore has lost the model. That is no removal."""
+        control, model_id = (await read_view(self._context)).control, message.model_id
+        if control.models.find_by_id(model_id) or not any(control.device_counts.values()):
+            return
+        checksum = message.model_checksum if isinstance(message, CheckIn) else 0
+        if not any(
+            item.matches_checksum(model_id, checksum or item.name_checksum)
+            for item in control.models.list_removals()
+        ):
+            raise DecodeError(f"the cluster was restored without the model with the ID {model_id}")
 
     def _forward_result(
         self,

@@ -17,7 +17,7 @@ from sparsefed.coordinator.fleet.store import FleetStore
 from sparsefed.coordinator.models.store import ModelStore
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.transactions import run_query
-from sparsefed.coordinator.state.view import ModelRemovedError
+from sparsefed.coordinator.state.view import ModelRemovedError, UnknownModelError
 from sparsefed.protocol.manifest_transfer import decompress_manifest
 from sparsefed.protocol.messages import DEFAULT_MODEL_ID
 from sparsefed.storage.metadata import MetadataStore, MetadataUnavailableError
@@ -37,7 +37,10 @@ async def read_registry(metadata: MetadataStore) -> ModelRegistry:
 
 
 async def load_context(context: CoordinatorContext, model_id: int) -> CoordinatorContext:
-    """Return the context of `model_id`, from that of any model. Raise ModelRemovedError."""
+    """Return the context of `model_id`, from that of any model.
+
+    Raise ModelRemovedError or UnknownModelError.
+    """
     default_context = context.default_context or context
     if model_id == DEFAULT_MODEL_ID:
         return default_context
@@ -45,7 +48,9 @@ async def load_context(context: CoordinatorContext, model_id: int) -> Coordinato
     model = await ModelStore(context.metadata, model_id).read_stored_model()
     if model is None:
         contexts.pop(model_id, None)
-        raise ModelRemovedError(f"the cluster has no model with the ID {model_id}")
+        is_removed = model_id in (await read_registry(context.metadata)).list_removed_ids()
+        error_type = ModelRemovedError if is_removed else UnknownModelError
+        raise error_type(f"the cluster has no model with the ID {model_id}")
     cached = contexts.get(model_id)
     if cached is None or cached.model_version != model.version:
         manifest = decompress_manifest(model.manifest)

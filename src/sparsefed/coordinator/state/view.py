@@ -42,6 +42,10 @@ class ModelRemovedError(ModelChangedError):
     """The cluster no longer has the added model of a context."""
 
 
+class UnknownModelError(ModelChangedError):
+    """No model with the ID exists or was removed. The cluster awaits a restore, or is from one."""
+
+
 class RestoreInProgressError(MetadataUnavailableError):
     """The cluster serves nothing until the restore of a backup is complete."""
 

@@ -9,7 +9,7 @@ is late. An error of an added model stops only that model. Every poll reaches al
 forecasts continue whichever model is training or waiting for the network.
 
 The default model's replies announce the others. The list is saved, so they forecast after a reboot
-without a network. A model that has left the list is deleted, but none because the list is lost.
+without a network. A model that has left the list stops, and `inactive_state` keeps its files.
 """
 
 import dataclasses
@@ -31,18 +31,18 @@ from sparsefed.device.models.added_model import (
     AddedModel,
     IdleProgram,
     ModelProvider,
-    get_state_directory,
     list_state_directories,
 )
+from sparsefed.device.models.inactive_state import InactiveState
 from sparsefed.device.models.peers import Peers
 from sparsefed.device.runner import Runner, generate_steps
 from sparsefed.device.state.state_files import load_record, overwrite_record
-from sparsefed.device.state.storage import delete_state_directory
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.messages import DEFAULT_MODEL_ID, CheckIn, Reply
 from sparsefed.protocol.models import (
     SHARE_RESOLUTION,
     AnnouncedModel,
+    RemovedModel,
     compute_model_checksum,
     compute_name_checksum,
 )
@@ -54,6 +54,7 @@ _SAME_TIME_SECONDS = 0.1
 _RETRY_SECONDS = 60.0
 # Any value but that of the cluster's list makes the reply repeat the list.
 _LOST_LIST_CHECKSUM = 1
+_MAXIMUM_REMOVAL_COUNT = 64
 
 _logger = logging.getLogger(__name__)
 
@@ -64,6 +65,8 @@ class _ModelList:
     new_ids: tuple[int, ...] = ()
     """Not yet in step with the device's record in the cluster. A restore can bring back a model
     whose state the device has deleted."""
+    removals: tuple[RemovedModel, ...] = ()
+    """The last ones that replies have reported. None applies to an announced model."""
 
 
 @dataclass(slots=True)
@@ -97,6 +100,7 @@ class ModelGroup(Peers):
         self._provider = provider
         self._list = _ModelList()
         self._is_list_loaded = self._is_list_lost = False
+        self._inactive_ids: tuple[int, ...] = ()
         self._update_uptime = -math.inf
         """When the open models must next be compared with the announced ones."""
         self._default = self._current = _Task(None)
@@ -143,19 +147,25 @@ class ModelGroup(Peers):
             checksum = _LOST_LIST_CHECKSUM
         else:
             checksum = compute_model_checksum(self._list.models)
+        if self._inactive_ids and not model:
+            check_in = dataclasses.replace(check_in, inactive_model_ids=self._inactive_ids)
         return dataclasses.replace(check_in, model_checksum=checksum) if checksum else check_in
 
     def receive_reply(self, reply: Reply) -> None:
         models, new_ids = self._list.models, self._list.new_ids
-        if reply.models is not None and not reply.model_id:
+        if (reply.models is not None or reply.removed_models) and not reply.model_id:
+            announced = models if reply.models is None else reply.models
             known = {(item.model_id, item.name) for item in models if item.model_id not in new_ids}
-            new_ids = tuple(m.model_id for m in reply.models if (m.model_id, m.name) not in known)
-            with suppress(OSError):  # The next reply then repeats the list.
-                self._save_list(_ModelList(reply.models, new_ids))
-                self._update_uptime = -math.inf
+            new_ids = tuple(m.model_id for m in announced if (m.model_id, m.name) not in known)
+            model_list = _ModelList(announced, new_ids, self._merge_removals(reply.removed_models))
+            if reply.models is not None or model_list != self._list:
+                with suppress(OSError):  # The next reply then repeats both.
+                    self._save_list(model_list)
+                    self._update_uptime = -math.inf
         elif reply.model_id in new_ids and reply.identity is None and not proves_state_loss(reply):
+            new_ids = tuple(set(new_ids) - {reply.model_id})
             with suppress(OSError):
-                self._save_list(_ModelList(models, tuple(set(new_ids) - {reply.model_id})))
+                self._save_list(dataclasses.replace(self._list, new_ids=new_ids))
 
     def has_new_state(self) -> bool:
         return self._current.model_id in self._list.new_ids
@@ -173,6 +183,15 @@ class ModelGroup(Peers):
         if self._current is default or default.runner is None:
             return False
         return self._host.get_uptime() > max(default.runner.latest_contact, default.resume_uptime)
+
+    def _merge_removals(self, reported: tuple[RemovedModel, ...]) -> tuple[RemovedModel, ...]:
+        """Drop the saved removals that a restore has undone, so that they delete no new state."""
+        saved = (
+            removal
+            for removal in self._list.removals
+            if removal not in reported and not any(map(removal.matches_model, self._list.models))
+        )
+        return (*saved, *reported)[-_MAXIMUM_REMOVAL_COUNT:]
 
     def _save_list(self, model_list: _ModelList) -> None:
         overwrite_record(self._agent.storage, _FILE_NAME, model_list)
@@ -247,29 +266,28 @@ class ModelGroup(Peers):
             )
             if not is_same or now >= task.model.reopen_uptime:
                 self._close_model(model_id)
-        if not self._is_list_lost:
-            self._delete_other_state(directory)
+        inactive = InactiveState(directory, self._list.models, self._list.removals)
+        with suppress(OSError):  # The next start repeats it.
+            inactive.delete_removed_models()
         for model in expected.values():
             if model.model_id not in self._added:
-                self._open_model(directory, model)
+                self._open_model(directory, model, inactive)
+        with suppress(OSError):
+            self._inactive_ids = inactive.list_model_ids()
         for task in self._added.values():
             assert task.model is not None
             self._update_uptime = min(self._update_uptime, task.model.reopen_uptime)
 
-    def _delete_other_state(self, directory: Path) -> None:
-        expected_paths = {get_state_directory(directory, model) for model in self._list.models}
-        with suppress(OSError):  # The next start repeats it.
-            for path in set(list_state_directories(directory)) - expected_paths:
-                _logger.info("the cluster has removed the model %s", path.name.partition("-")[2])
-                delete_state_directory(path)
-
-    def _open_model(self, directory: Path, announcement: AnnouncedModel) -> None:
+    def _open_model(
+        self, directory: Path, announcement: AnnouncedModel, inactive: InactiveState
+    ) -> None:
         provider, credential = self._provider, self._agent.credential
         if provider is None or not provider.has_model(announcement.name):
             _logger.info("this program has no trainer for the model %s", announcement.name)
             return
         gc.collect()  # A closed model has reference cycles, and large arrays.
         try:
+            inactive.reactivate_model(announcement)
             observer = provider.create_observer(announcement)
             model = AddedModel(announcement, directory, credential, provider, observer, self._host)
         except Exception as error:

@@ -1,0 +1,63 @@
+"""The state directories of added models that are not announced to the device.
+
+A higher minimum tier or a restore ends an announcement too, and either can be reverted. So such a
+directory stays until the cluster reports its model as removed.
+"""
+
+import logging
+import re
+from collections.abc import Sequence
+from pathlib import Path
+
+from sparsefed.device.models.added_model import get_state_directory, list_state_directories
+from sparsefed.device.state.storage import delete_state_directory
+from sparsefed.files import sync_parent_directory
+from sparsefed.protocol.models import MODEL_NAME_PATTERN, AnnouncedModel, RemovedModel
+
+_DIRECTORY_NAME = re.compile(rf"([0-9]+)-({MODEL_NAME_PATTERN})")
+
+_logger = logging.getLogger(__name__)
+
+
+class InactiveState:
+    def __init__(
+        self,
+        enrollment_directory: Path,
+        announced: Sequence[AnnouncedModel],
+        removed: Sequence[RemovedModel],
+    ) -> None:
+        self._directory = enrollment_directory
+        self._announced = announced
+        self._removed = removed
+
+    def list_model_ids(self) -> tuple[int, ...]:
+        """Return `CheckIn.inactive_model_ids`."""
+        return tuple(sorted({model.model_id for model in self._list_models()}))
+
+    def delete_removed_models(self) -> None:
+        for model in filter(self._is_removed, self._list_models()):
+            _logger.info("the cluster has removed the model %s", model.name)
+            delete_state_directory(get_state_directory(self._directory, model))
+
+    def reactivate_model(self, model: AnnouncedModel) -> None:
+        """Give `model` the state that it had under another ID before a restore. Raise OSError."""
+        path = get_state_directory(self._directory, model)
+        # A restore that brings back a removed model also brings back its sequence numbers.
+        if path.exists() or self._is_removed(model):
+            return
+        for other in self._list_models():
+            if other.name == model.name and not self._is_removed(other):
+                get_state_directory(self._directory, other).rename(path)
+                sync_parent_directory(path)
+                return
+
+    def _list_models(self) -> list[AnnouncedModel]:
+        """Return them without a share, the highest ID first."""
+        paths = set(list_state_directories(self._directory))
+        paths -= {get_state_directory(self._directory, model) for model in self._announced}
+        matches = filter(None, (_DIRECTORY_NAME.fullmatch(path.name) for path in paths))
+        models = (AnnouncedModel(int(match[1]), match[2], 0) for match in matches)
+        return sorted(models, key=lambda model: model.model_id, reverse=True)
+
+    def _is_removed(self, model: AnnouncedModel) -> bool:
+        return any(removal.matches_model(model) for removal in self._removed)
