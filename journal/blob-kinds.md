@@ -17,5 +17,5 @@ Such a blob is written before its pointer is committed, and an undo makes an old
 | The version at which the model is published | Unknown at the write, because staged updates come first |
 | The version of the model that it replaces | Chosen. The commit fails once that model is replaced, so no pending blob is below `Head.model_version` |
 
-The watermark is the lowest of that version and the numbers of the current and the previous model's blobs. It is 0 without the model's record, because a restore
+The watermark is the lowest of that version and the numbers of the current, the previous and the pending model's blobs, which release 0.4.0 wrote with 0. It is 0 without the model's record, because a restore
 writes the head first, then the blobs, and then that record.

@@ -8,20 +8,30 @@ from sparsefed.coordinator.leader.publisher import Publisher
 from sparsefed.coordinator.leader.retention import save_checkpoint
 from sparsefed.coordinator.leader.rounds import advance_round
 from sparsefed.coordinator.models.blob_holds import HOLD_VERSION_COUNT
-from sparsefed.coordinator.models.keys import MODEL_KEY
+from sparsefed.coordinator.models.head_transitions import request_replacement
+from sparsefed.coordinator.models.keys import HEAD_KEY, MODEL_KEY
 from sparsefed.coordinator.models.live_blobs import (
     CHECKPOINT_KIND,
     INITIAL_WEIGHTS_KIND,
+    compute_watermarks,
     list_live_blobs,
 )
-from sparsefed.coordinator.models.records import ModelHealth, StoredQuality
+from sparsefed.coordinator.models.records import (
+    Head,
+    ModelHealth,
+    Replacement,
+    StoredModel,
+    StoredQuality,
+)
 from sparsefed.coordinator.state.model_contexts import load_context
+from sparsefed.coordinator.state.records import encode_value
 from sparsefed.coordinator.state.view import read_view, write_head
 from sparsefed.operations.backup.snapshot import begin_backup
 from sparsefed.operations.changes.messages import ModelRequest, UndoRequest
 from sparsefed.operations.changes.model import request_new_model, request_undo
 from sparsefed.operations.models.changes import remove_model
 from sparsefed.storage.blob_directory import BlobDirectory
+from sparsefed.storage.blobs import BlobPointer, is_garbage
 from sparsefed.storage.metadata import get_key_range
 from tests.coordinator.test_added_models import create_harnesses
 from tests.support.coordinator_harness import START_TIME
@@ -90,6 +100,14 @@ async def test_only_the_initial_weights_of_the_current_and_the_previous_model_st
     # A restore writes the head, then the blobs, and only then the model's record.
     await store.metadata.transact({}, {}, [get_key_range(store.key_prefix + MODEL_KEY)])
     assert len(await collect_garbage()) == 2
+
+
+def test_pending_initial_weights_with_the_number_of_an_earlier_release_stay():
+    pending = StoredModel(0, b"new", b"", BlobPointer(f"{INITIAL_WEIGHTS_KIND}/0/{0:032}", 1))
+    head = request_replacement(Head(version=9, model_version=5), Replacement(pending, {}), True)
+    values = {HEAD_KEY: encode_value(head), MODEL_KEY: encode_value(StoredModel(5, b"old", b""))}
+
+    assert not is_garbage(pending.initial_weights.key, compute_watermarks(values))
 
 
 async def test_background_write_creates_no_key_of_a_removed_model(tmp_path):

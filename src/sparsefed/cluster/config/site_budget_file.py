@@ -29,7 +29,9 @@ def convert_site_budget_file(config: ClusterConfig) -> list[bytes]:
         record = msgspec.json.decode(path.read_bytes(), type=_SiteBudgets)
     except FileNotFoundError:
         return []
-    except (OSError, msgspec.DecodeError) as error:
+    except OSError as error:  # The content may be intact.
+        raise InputError(f"cannot read {path}: {error.strerror}") from error
+    except msgspec.DecodeError as error:
         raise InputError(
             f"cannot read {path}: {error}. Copy it from another configuration directory, or delete "
             "it and pass each lowered budget and sharing none to 'restore --site-setting'"

@@ -85,10 +85,11 @@ def _get_previous_version(state: RetentionState) -> int:
 
 
 def _compute_initial_weights_watermark(state: RetentionState) -> int:
-    """A pending replacement's blobs have `head.model_version`, also before they are committed."""
+    """A blob that is written but not yet committed has the number `head.model_version`."""
     if (model := state.model) is None:  # A restore writes the head before this record.
         return 0
-    pointers = model.initial_weights, model.previous and model.previous.initial_weights
+    models = model, model.previous, state.head.replacement and state.head.replacement.model
+    pointers = [item.initial_weights for item in models if item]
     numbers = [get_blob_version(pointer.key) for pointer in pointers if pointer]
     return min([state.head.model_version, *numbers])
 

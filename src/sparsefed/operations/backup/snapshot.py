@@ -1,5 +1,6 @@
 """Fixes the contents of a backup, while rounds continue."""
 
+import asyncio
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
@@ -72,8 +73,8 @@ async def begin_backup(context: CoordinatorContext, backup_id: str) -> int:
     while (hold := await read_hold(context.model, backup_id)) is None:
         transaction, view = Transaction(), await read_view(context)
         transaction.compare_revision(context.fleet.settings, view.revisions.settings)
-        for model_id in view.control.models.list_ids():
-            await _add_model_hold(transaction, await load_context(context, model_id), backup_id)
+        models = [await load_context(context, item) for item in view.control.models.list_ids()]
+        await asyncio.gather(*(_add_model_hold(transaction, item, backup_id) for item in models))
         await transaction.commit(context.metadata)
     return hold.start_version
 
@@ -85,7 +86,7 @@ async def renew_holds(context: CoordinatorContext, backup_id: str) -> bool:
         while await read_hold(added.model, backup_id) is None:
             # It was added during the backup, so the records may lack any of its receipts.
             await _add_model_hold(transaction := Transaction(), added, backup_id, start_version=0)
-            await transaction.commit(context.metadata)
+            await added.model.commit_unless_removed(transaction)
         is_held &= await renew_hold(added.model, backup_id, (await read_view(added)).head.version)
     return is_held
 
@@ -147,14 +148,15 @@ async def _add_model_hold(
 ) -> None:
     """`start_version` defaults to the head's version.
 
-    The head is compared, so whoever has missed the hold deletes nothing from that version on.
+    `transaction` fails after a publication, so whoever has missed the hold deletes nothing from
+    that version on.
     """
     view, values = await _read_head_values(context)
     version = view.head.version
     # Without the other holds: theirs would outlast their expiry in this one.
     watermarks = qualify_watermarks(context.model_id, compute_watermarks(values))
     hold = BlobHold(version, watermarks, version if start_version is None else start_version)
-    transaction.compare_revision(context.model.head, view.revisions.head)
+    transaction.compare_revision(context.model.query_version(version + 1), 0)
     await add_hold(transaction, context.model, backup_id, hold)
 
 
