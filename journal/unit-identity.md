@@ -57,7 +57,8 @@ enrolled while the backup ran. The price is the history in which an operator rep
 replacement is then revoked too. `restore` counts it, and `replace-device` admits it again.
 
 `replace-device` for a record that is already revoked had the same hole. It now records the ID with the new key. A backup that has this key
-under the ID shows that the command was a repeat, and keeps its unit. `enroll --replace-revoked` has no key to compare, and records nothing.
+under the ID shows that the command was a repeat, and keeps its unit. `enroll --replace-revoked` has no key to compare, so it
+[always revokes that unit](bugs/keyless-replacement-between-restores.md).
 
 Two suspicions were already covered by tests that pass: a revocation by `restore --revoke` reaches the nodes
 (`test_revocation_by_a_restore_reaches_the_nodes_directories`), and a key that is registered after its device's revocation stays revoked
