@@ -124,6 +124,7 @@ def measure_day(
     has_short_backoff=False,
     has_delayed_acknowledgements=True,
     has_delayed_reads=True,
+    **relay_options,
 ):
     """Return the bytes at the interface of one device on one day, and the device."""
     generator, manifest = random.Random(len(faults)), MANIFEST
@@ -166,7 +167,7 @@ def measure_day(
         ]
         if not has_delayed_acknowledgements:
             device_link.disable_delayed_acknowledgements(host)
-        relay = stack.enter_context(device_link.FaultyRelay(ends, faults, loss))
+        relay = stack.enter_context(device_link.FaultyRelay(ends, faults, loss, **relay_options))
         spend_budget(device, generator, 0.1 if scenario == "training" else 0)
         wait_for_stray_packets(relay)
         assert device.host.time < START_TIME + SECONDS_PER_DAY
@@ -234,6 +235,31 @@ def test_budget_holds_if_the_reset_races_with_an_error_page(tmp_path, name):
     meter = device.runner.meter
     assert 0 < interface_bytes <= meter.daily_bytes
     assert meter.get_spent_bytes() > meter.daily_bytes / 2
+
+
+@pytest.mark.parametrize(
+    ("daily_bytes", "options"),
+    [
+        (9_230, {"copy_count": 2}),
+        (20_000, {"copy_count": 2}),
+        (100_000, {"copy_count": 2}),
+        (20_000, {"jitter_seconds": 0.3}),
+        (20_000, {"copy_count": 2, "has_load_balancer": True}),
+    ],
+)
+def test_budget_holds_if_the_link_duplicates_or_reorders_packets(tmp_path, daily_bytes, options):
+    interface_bytes, device = run_in_thread(
+        lambda: measure_day(tmp_path, daily_bytes=daily_bytes, **options)
+    )
+    assert daily_bytes / 5 < interface_bytes <= daily_bytes
+    assert device.runner.meter.get_spent_bytes() >= 0.95 * interface_bytes
+
+
+def test_meter_reports_the_excess_of_a_link_that_repeats_each_packet_four_times(tmp_path):
+    interface_bytes, device = run_in_thread(
+        lambda: measure_day(tmp_path, daily_bytes=20_000, copy_count=5)
+    )
+    assert interface_bytes <= 20_000 or device.runner.meter.get_spent_bytes() > 20_000
 
 
 def assert_budget_holds(tmp_path, faults, daily_bytes, **options):

@@ -11,7 +11,7 @@ from sparsefed.budget.settings import Settings
 from sparsefed.coordinator.gateway import decision
 from sparsefed.device.transport import StatusError, Transport, select_ssl_context
 from sparsefed.errors import InputError
-from sparsefed.protocol.messages import CheckIn, Verdict
+from sparsefed.protocol.messages import Action, CheckIn, Reason, Verdict
 from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
 from tests.support.coordinator_harness import START_TIME
 from tests.support.devices import device_link
@@ -144,6 +144,25 @@ def test_cut_download_resumes_from_its_offset_after_a_reboot(start_fleet):
     first_reply, second_reply = [reply for _, reply in late.observer.exchanges[:2]]
     assert second_reply.parts[0].offset > 0
     assert second_reply.charged_bytes == first_reply.charged_bytes
+
+
+def test_repeat_that_is_split_into_pieces_is_charged_once(start_fleet):
+    coordinator, [first, late] = start_fleet(tiers=(512, 512), side=1_200)
+    run_devices([first], START_TIME + 3.9 * SECONDS_PER_HOUR)
+    coordinator.set_daily_bytes(100_000)
+    late.host.time, late.receive_limit = START_TIME + 4 * SECONDS_PER_HOUR, 3_000
+    while not late.observer.failures:
+        late.run_step()
+    late.receive_limit = None
+    # The download has 16 kB, so this pays for one copy of it, but not for two.
+    late.runner.meter.commit_bytes(late.runner.meter.get_remaining_bytes() - 33_000)
+    run_devices([late], START_TIME + 4.5 * SECONDS_PER_HOUR)
+    replies = [reply for _, reply in late.observer.exchanges if reply.parts]
+    piece, rest = replies[:2]
+    assert (piece.action, piece.reason) == (Action.CHECK_IN, Reason.OVER_BUDGET)
+    assert rest.parts[0].offset == piece.parts[-1].offset + piece.parts[-1].length
+    assert rest.transfer_number == piece.transfer_number
+    assert rest.charged_bytes == piece.charged_bytes
 
 
 def test_slow_device_cuts_its_steps_to_meet_the_deadline(start_fleet):

@@ -22,6 +22,7 @@ from sparsefed.protocol.slack import (
     compute_margin_bytes,
     compute_retransmission_bytes,
     compute_segment_bytes,
+    compute_upload_copy_bytes,
     count_retransmissions,
     is_gateway_window,
 )
@@ -266,7 +267,17 @@ class MeteredSocket:
         size = max(self._slack_bytes - compute_download_slack_bytes(daily_bytes), 0)
         if self._header_bytes > _IPV4_HEADER_BYTES:
             size += compute_ipv6_bytes(daily_bytes)
-        return size + self._count_reduced_segment_bytes()
+        return size + self._count_reduced_segment_bytes() + self._count_handshake_copy_bytes()
+
+    def _count_handshake_copy_bytes(self) -> int:
+        """Return the cost of the handshake's duplicates, and as much for the other control packets.
+
+        A later check-in on the connection reports them as spent.
+        """
+        if self._committed_bytes:
+            return 0
+        segment_bytes = self._estimate_stray_bytes(min(self._segment_bytes, self._read_bytes))
+        return 2 * self._count_duplicate_segments(self._read_counters()) * segment_bytes
 
     def _count_reduced_segment_bytes(self) -> int:
         """Return the headers by which reduced segments exceed those that a gateway plans for."""
@@ -354,9 +365,13 @@ class MeteredSocket:
             wire_bytes += counters.segs_out * _CLOSING_PACKET_COUNT * self._header_bytes
             stray_bytes = self._estimate_retransmitted_bytes(0)
         wire_bytes = max(wire_bytes - self._committed_bytes, 0)
-        # The coordinator sends nothing for which the budget has no room.
-        room_bytes = max(self._meter.get_remaining_bytes() - wire_bytes, 0)
-        self._meter.commit_bytes(wire_bytes + min(stray_bytes, room_bytes))
+        # The coordinator has left room for two copies of each segment, and for its retransmissions.
+        duplicate_count = self._count_duplicate_segments(counters)
+        covered_count = counters.data_segs_in - duplicate_count
+        covered_count += count_retransmissions(self._meter.daily_bytes, self.is_gateway)
+        if duplicate_count <= covered_count:
+            stray_bytes = min(stray_bytes, max(self._meter.get_remaining_bytes() - wire_bytes, 0))
+        self._meter.commit_bytes(wire_bytes + stray_bytes)
 
     def _confirm_close(self) -> bool:
         """Return whether the peer has acknowledged a FIN, and so will retransmit nothing.
@@ -430,6 +445,7 @@ class MeteredSocket:
     def can_afford_request(self, size: int, overhead_bytes: int) -> bool:
         """Return whether `size` payload bytes fit now, even if each segment is acknowledged."""
         wire_bytes = overhead_bytes + self._estimate_stray_bytes(size)
+        wire_bytes += compute_upload_copy_bytes(self._meter.daily_bytes, size)
         return wire_bytes + self._slack_bytes <= self._meter.get_remaining_bytes()
 
     def _estimate_wire_bytes(self, size: int) -> int:
@@ -515,9 +531,7 @@ class MeteredSocket:
         queued_bytes = max(self._written_bytes - counters.bytes_sent + counters.bytes_retrans, 0)
         # The kernel counts duplicate segments but not their bytes.
         response_bytes = max(counters.bytes_received - self._response_start, 0)
-        extra_segment_count = counters.data_segs_in - self._earlier_segment_count
-        extra_segment_count -= _count_segments(response_bytes, segment_bytes)
-        duplicate_bytes = max(extra_segment_count, 0) * min(
+        duplicate_bytes = self._count_duplicate_segments(counters) * min(
             segment_bytes, max(self._largest_response_bytes, response_bytes) or segment_bytes
         )
         sack_count = counters.rcv_ooopack
@@ -532,6 +546,11 @@ class MeteredSocket:
             + sack_count * _SACK_OPTION_BYTES
             + (2 * _SYN_OPTION_BYTES if counters.segs_out else 0)
         )
+
+    def _count_duplicate_segments(self, counters: _Counters) -> int:
+        response_bytes = max(counters.bytes_received - self._response_start, 0)
+        count = counters.data_segs_in - self._earlier_segment_count
+        return max(count - _count_segments(response_bytes, self._get_segment_bytes(counters)), 0)
 
     def _get_segment_bytes(self, counters: _Counters | None = None) -> int:
         return (counters or self._read_counters()).snd_mss or self._segment_bytes

@@ -49,7 +49,11 @@ from sparsefed.protocol.messages import (
     UpdateHeader,
 )
 from sparsefed.protocol.serving import Comparison
-from sparsefed.protocol.slack import compute_buffer_bytes, compute_segment_bytes
+from sparsefed.protocol.slack import (
+    compute_buffer_bytes,
+    compute_segment_bytes,
+    compute_upload_copy_bytes,
+)
 
 _MAXIMUM_EXCHANGE_COUNT = 16
 # The response to an upload, with its HTTP and TLS framing.
@@ -343,7 +347,10 @@ class Runner:
         if has_new_day and has_new_budget and daily_bytes > 2 * compute_buffer_bytes(daily_bytes):
             # The previous day's remainder has narrowed the window, which splits a long download.
             self._transport.close()
-        if reply.parts or not has_new_budget or reply.transfer_number != message.transfer_number:
+        # The rest of a split repeat stays paid for too.
+        is_split = reply.action is Action.CHECK_IN and reply.reason is Reason.OVER_BUDGET
+        is_open = is_split or (has_new_budget and not reply.parts)
+        if not is_open or reply.transfer_number != message.transfer_number:
             self._agent.finish_transfer(reply)
         self._reporter.receive_reply(message, reply)
         size = CHECK_IN_WIRE_BYTES + sum(part.length for part in reply.parts)
@@ -408,6 +415,7 @@ class Runner:
         """Connect if necessary. An exchange that cannot finish within the budget never starts."""
         self._message = None
         size = estimate_wire_bytes(payload_bytes, compute_segment_bytes(self.meter.daily_bytes))
+        size += compute_upload_copy_bytes(self.meter.daily_bytes, payload_bytes)
         if self._transport.is_connected():
             slack_bytes = self._transport.count_slack_bytes(self.meter)
             self.meter.reserve(EXCHANGE_WIRE_BYTES + size, slack_bytes=slack_bytes)

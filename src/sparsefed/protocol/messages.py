@@ -13,6 +13,9 @@ an assignment unless an unused upload charge of the same day covers it. A device
 `transfer_number` until it has received a whole reply to a check-in, payload included, and then
 continues with `Reply.transfer_number + 1`. A repeat gets what is left of the same parts, free of
 charge. A lower number than the ledger's moves no bytes. A transfer expires with its day.
+
+A download that the wire meter could not pay for twice comes in pieces, with `Action.CHECK_IN`. Each
+is a transfer, except that a piece of a repeat has `Reason.OVER_BUDGET`, and keeps its number.
 """
 
 import hashlib

@@ -5,6 +5,9 @@ stops after a count that depends on the budget. Any other peer, such as a load b
 stops when its kernel does. The device limits their size with the maximum segment size that it
 announces, and never spends the bytes that they can take. If a budget cannot pay for them and a
 contact, the device makes no contact.
+
+A link that reorders or duplicates packets delivers a second copy of what is in flight. So neither
+side sends more at once than the rest of the budget can pay for twice.
 """
 
 RETRANSMISSION_WIRE_BYTES = 1_600
@@ -41,6 +44,8 @@ _MINIMUM_SEGMENT_BYTES = 240
 # gateway then gets the smallest size that Linux also allows over IPv6.
 _REDUCED_SEGMENT_DAILY_BYTES = 14_000
 _REDUCED_SEGMENT_BYTES = 96
+# A share of this many slacks borrows nothing, so its failures cost the other models nothing.
+_SHARE_SLACK_DIVISOR = 4
 _CONTACT_BYTES = 4_400
 _IPV6_BUDGET_DIVISOR = 10
 _MAXIMUM_IPV6_BYTES = 2_000
@@ -117,3 +122,36 @@ def compute_download_slack_bytes(daily_bytes: int, is_gateway: bool = True) -> i
     """Return the bytes that must be left after a download, of which the margin is a part."""
     size = compute_retransmission_bytes(daily_bytes, is_gateway)
     return max(size, compute_margin_bytes(daily_bytes))
+
+
+def compute_borrowed_slack_bytes(daily_bytes: int, share_bytes: int, is_gateway: bool) -> int:
+    """Return the part of the slack that a model with `share_bytes` leaves in the others' shares.
+
+    A device has one connection at a time, so its models need only one slack.
+    """
+    slack_bytes = compute_download_slack_bytes(daily_bytes, is_gateway)
+    own_bytes = max(slack_bytes * share_bytes // daily_bytes, share_bytes // _SHARE_SLACK_DIVISOR)
+    return max(slack_bytes - own_bytes, 0)
+
+
+def compute_response_limit(daily_bytes: int, wire_bytes: int) -> int:
+    """Return the largest payload of which `wire_bytes` pay for two copies of each segment.
+
+    If the slack pays for a copy of the whole buffer, the meter ends any response in time.
+    """
+    copy_bytes = _compute_copy_bytes(daily_bytes, compute_buffer_bytes(daily_bytes))
+    if copy_bytes <= compute_download_slack_bytes(daily_bytes):
+        return daily_bytes
+    segment_bytes = compute_segment_bytes(daily_bytes)
+    return wire_bytes * segment_bytes // (2 * (segment_bytes + _RETRANSMISSION_HEADER_BYTES))
+
+
+def compute_upload_copy_bytes(daily_bytes: int, size: int) -> int:
+    """Return the bytes beyond the slack that a second copy of `size` uploaded bytes can take."""
+    copy_bytes = _compute_copy_bytes(daily_bytes, min(size, compute_buffer_bytes(daily_bytes)))
+    return max(copy_bytes - compute_retransmission_bytes(daily_bytes), 0)
+
+
+def _compute_copy_bytes(daily_bytes: int, size: int) -> int:
+    segment_count = -(-size // compute_segment_bytes(daily_bytes))
+    return size + segment_count * _RETRANSMISSION_HEADER_BYTES

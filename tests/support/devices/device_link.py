@@ -125,6 +125,9 @@ class LossyRelay:
     def _choose_release_time(self, source, frame):
         return time.monotonic()
 
+    def _choose_copy_delays(self):
+        return [0.0]
+
     def _relay_frames(self):
         frames, idle_times = [], dict.fromkeys(self._peers, 0.0)
         while not self._is_stopping:
@@ -136,7 +139,9 @@ class LossyRelay:
                     start_time = max(release_time, idle_times[descriptor])
                     idle_times[descriptor] = start_time + len(frame) / self._bytes_per_second
                     arrival_time = idle_times[descriptor] + self._delay_seconds
-                    heapq.heappush(frames, (arrival_time, self._peers[descriptor], frame))
+                    for seconds in self._choose_copy_delays():
+                        entry = arrival_time + seconds, self._peers[descriptor], frame
+                        heapq.heappush(frames, entry)
             while frames and frames[0][0] <= time.monotonic():
                 os.write(*heapq.heappop(frames)[1:])
 
@@ -153,12 +158,19 @@ class LinkFault(NamedTuple):
 class FaultyRelay(LossyRelay):
     """`descriptors` are the gateway's end and the device's. `faults` are in ascending order."""
 
-    def __init__(self, descriptors, faults, loss=0.0, seed=0):
+    def __init__(self, descriptors, faults, loss=0.0, seed=0, copy_count=1, jitter_seconds=0.0):
+        """Each frame arrives `copy_count` times, each with a delay of up to `jitter_seconds`."""
         super().__init__(descriptors, loss, 0.005, seed)
         self.faults, self.end_time = list(faults), 0.0
         self._gateway_end = descriptors[0]
         self._active_faults = {}
         self._carried_bytes = 0
+        self._copy_count, self._jitter_seconds = copy_count, jitter_seconds
+        self._jitter_generator = random.Random(seed)
+
+    def _choose_copy_delays(self):
+        draw_delay = self._jitter_generator.uniform
+        return [draw_delay(0, self._jitter_seconds) for _ in range(self._copy_count)]
 
     def _choose_release_time(self, source, frame):
         now = time.monotonic()

@@ -21,6 +21,7 @@ from sparsefed.protocol.slack import (
     compute_download_slack_bytes,
     compute_margin_bytes,
     compute_reset_bytes,
+    compute_response_limit,
     count_retransmissions,
 )
 from sparsefed.units import SECONDS_PER_DAY
@@ -54,6 +55,14 @@ def compute_download_limit(
     return math.floor(limit * payload_share) - record.ledger.replayed_bytes
 
 
+def compute_piece_limit(context: RequestContext, record: DeviceRecord, check_in: CheckIn) -> int:
+    """Return the payload bytes of one response that fit even if each segment arrives twice."""
+    daily_bytes = context.view.control.plan.daily_bytes
+    payload_bytes = compute_wire_limit(context, record, check_in) - record.ledger.replayed_bytes
+    wire_bytes = math.floor(payload_bytes * PAYLOAD_EXPANSION) + compute_margin_bytes(daily_bytes)
+    return max(compute_response_limit(daily_bytes, wire_bytes), 0)
+
+
 def exceeds_previous_day(
     context: RequestContext, record: DeviceRecord, check_in: CheckIn, download_bytes: int
 ) -> bool:
@@ -66,10 +75,11 @@ def exceeds_previous_day(
 def _compute_response_limit(
     context: RequestContext, record: DeviceRecord, check_in: CheckIn
 ) -> int:
-    """Like `compute_download_limit`, for the meter's state before it has read the reply."""
+    """Return the payload bytes of one response, for the meter's state before it has read that."""
     if check_in.is_day_end_unknown:
         check_in = dataclasses.replace(check_in, is_day_running=True)
-    return compute_download_limit(context, record, check_in)
+    limit = compute_download_limit(context, record, check_in)
+    return min(limit, compute_piece_limit(context, record, check_in))
 
 
 @functools.lru_cache

@@ -358,7 +358,8 @@ async def _start_transfer(
     read_difference: DifferenceReader,
 ) -> Decision:
     head, plan = context.view.head, context.view.control.plan
-    shells = check_in.shells[: context.get_shell_count(record)]
+    shells, due_record = check_in.shells[: context.get_shell_count(record)], record
+    held_versions = list_held_versions(serving, shells[0].version)
     record = selection.advance_due_time(
         context, record, selection.find_backoff_time(context, record, exclusion)
     )
@@ -376,10 +377,17 @@ async def _start_transfer(
         period_slots,
         download_limits,
         read_difference,
-        list_held_versions(serving, shells[0].version),
+        held_versions,
     )
-    record = ledger.charge_download(record, check_in.transfer_number, parts)
     download_bytes = sum(part.length for part in parts)
+    if parts and download_bytes > (
+        size := allowance.compute_piece_limit(context, record, check_in)
+    ):
+        # The device stays due, and its next check-in reports what this piece has cost.
+        parts = resume_download(head, context.rejected, shells, parts, size, held_versions).parts
+        record = ledger.charge_download(due_record, check_in.transfer_number, parts)
+        return Decision(context.create_reply(record, action=Action.CHECK_IN, parts=parts), record)
+    record = ledger.charge_download(record, check_in.transfer_number, parts)
     shell_count = sum(download_bytes <= limit for limit in download_limits[:current_count])
     if shell_count == 0:
         record = selection.advance_due_time(context, record, context.day_end)
@@ -411,8 +419,9 @@ def _repeat_transfer(
     response_limit = max(allowance.compute_download_limit(context, record, check_in), 0)
     rejected, held_versions = context.rejected, list_held_versions(serving, shells[0].version)
     charged_parts = transfer.list_parts()
+    piece_limit = allowance.compute_piece_limit(context, record, check_in)
     parts, current_count = resume_download(
-        head, rejected, shells, charged_parts, response_limit, held_versions
+        head, rejected, shells, charged_parts, min(response_limit, piece_limit), held_versions
     )
     if parts:
         record = ledger.count_download_repeat(record)
@@ -422,10 +431,11 @@ def _repeat_transfer(
             head, rejected, shells, charged_parts, plan.daily_bytes, held_versions
         ).parts
     ):
-        record = selection.advance_due_time(context, record, context.day_end)
-        return Decision(
-            context.create_reply(record, reason=Reason.OVER_BUDGET, parts=parts), record
-        )
+        action = Action.CHECK_IN if parts and piece_limit < response_limit else Action.WAIT
+        if action is Action.WAIT:
+            record = selection.advance_due_time(context, record, context.day_end)
+        reply = context.create_reply(record, action=action, reason=Reason.OVER_BUDGET, parts=parts)
+        return Decision(reply, record)
     if not all(
         is_valid_step(head, rejected, p.from_version, p.to_version, held_versions)
         for p in transfer.parts

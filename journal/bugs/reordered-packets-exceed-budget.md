@@ -1,0 +1,30 @@
+# A link that reorders or duplicates packets exceeded a small budget
+
+**Found by** a model that tested the agent behind a relay between two TAP interfaces. With a budget of 20,000 bytes, the interface carried up to 27,066, and the
+meter reported 20,000.
+
+**Cause.** A catch-up download filled the budget, and fitted the receive window, so all of it was in flight at once. Reordering made the gateway retransmit up to 21
+segments, and the slack covers 3. The meter's abort came too late. It then capped its estimate of the packets after the reset, on the premise that the gateway had left room.
+
+**Options.**
+
+| Option | Verdict |
+|---|---|
+| A small receive window on the device, by `TCP_WINDOW_CLAMP` | Not built. It bounds nothing while the agent's process is not scheduled, and a window of one buffer of driver memory can stall on real hardware |
+| Halve every download of a small budget | Not built. A first download would take twice as many days |
+| **Send a download in pieces that the rest of the budget can pay for twice** | Needs no timing, and deployed agents follow it, because they already obey `check_in` |
+
+**Fix.** `compute_response_limit` bounds a response by two copies of each segment, with an acknowledgement for each. A larger download comes in pieces with the action
+`check_in`, and each check-in reports what the last piece has really cost. From 2.4 MB on, the margin pays for a copy of the whole buffer, and nothing is split. A
+split repeat keeps its transfer number, so its rest is not charged again. An upload needs room for a copy of what can be in flight. A manifest must fit one piece.
+
+That alone left 10,289 of 9,230 and 20,591 of 20,000 bytes when every frame arrived twice, because the handshake's copies were not counted. The agent now reports them in
+its first check-in. A fixed reserve for them would have cost clean links a quarter of their piece at the smallest budget.
+
+The meter no longer caps its charge once it has seen more copies than the gateway has left room for, so `status` shows such an overrun.
+
+**Cost.** On a clean link, a day that a catch-up fills now moves 2,090 payload bytes of 9,230, 8,370 of 20,000 and 81,779 of 100,000. The earlier limits, by the
+gateway's arithmetic, were about 2,900, 9,250 and 83,400. Regular downloads are below a piece, and cost nothing more. An agent of 0.4.0 starts a new transfer after a split
+repeat, so the ledger, not the wire, counts the rest of it twice.
+
+**Tests.** `test_budget_holds_if_the_link_duplicates_or_reorders_packets`, `test_meter_reports_the_excess_of_a_link_that_repeats_each_packet_four_times`.
