@@ -1,5 +1,7 @@
 """A first download must end before its version leaves the retention window, or it starts again."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 
@@ -12,10 +14,12 @@ from sparsefed.compression.codec import encode_dense
 from sparsefed.coordinator.downloads.catch_up import plan_download
 from sparsefed.coordinator.downloads.differences import Difference
 from sparsefed.coordinator.downloads.rollbacks import NONE_REJECTED
+from sparsefed.coordinator.leader.retention import find_oldest_version
 from sparsefed.coordinator.models.records import Head
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.protocol.messages import PartialDownload, ShellProgress
-from sparsefed.protocol.slack import compute_download_slack_bytes
+from sparsefed.protocol.slack import compute_download_slack_bytes, compute_response_limit
+from tests.support.coordinator_harness import CoordinatorHarness
 
 
 @pytest.mark.parametrize("age_days", [30, 365])
@@ -64,3 +68,18 @@ async def test_first_download_of_three_days_does_not_expire_with_the_serving_ver
         received_bytes = part.offset + part.length
         progress = ShellProgress(0, PartialDownload(0, part.to_version, received_bytes))
     assert received_bytes == 2_500
+
+
+async def test_retention_covers_a_first_download_after_the_budget_was_lowered(tmp_path):
+    manifest = create_manifest(ForecasterConfig(400_000))
+    settings = Settings(daily_bytes=10_000, round_seconds=180, quorum=1)
+    harness = await CoordinatorHarness.create(tmp_path, settings=settings, manifest=manifest)
+    view = dataclasses.replace(await harness.read_view(), head=Head(20_000))
+    oldest_version = await find_oldest_version(harness.context, view)
+    await harness.context.metadata.close()
+
+    limit = manifest.index_limit
+    lattice = np.random.default_rng(0).integers(-limit, limit + 1, manifest.shell_bounds[1])
+    day_count = len(encode_dense(lattice)) / compute_response_limit(10_000, 10_000 - 2_400)
+    version_count = day_count * view.control.plan.rounds_per_day
+    assert RETAINED_VERSION_COUNT < version_count <= 20_000 - oldest_version

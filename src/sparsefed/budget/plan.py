@@ -13,6 +13,8 @@ BOOST_SECONDS = 3_600
 """The time constant of `Recipe.initial_move_boost`."""
 RETAINED_VERSION_COUNT = 1024
 """At least this many of the newest versions can be downloaded, exported and rolled back to."""
+MAXIMUM_RETAINED_VERSION_COUNT = 16_384
+"""Bounds the disk use of a window that extends to the last good version, or for slow downloads."""
 _GOLDEN_RATIO = (1 + math.sqrt(5)) / 2
 
 

@@ -55,6 +55,7 @@ from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.slack import (
     MINIMUM_CHANGED_DAILY_BYTES,
     MINIMUM_DAILY_BYTES,
+    compute_borrowed_slack_bytes,
     compute_download_slack_bytes,
     compute_margin_bytes,
 )
@@ -220,8 +221,9 @@ def check_upload_budget(plan: Plan, *, is_new_cluster: bool = False) -> None:
         )
     contact_bytes = math.ceil(compute_contact_bytes(plan.shells[0].upload_bytes))
     margin_bytes = compute_margin_bytes(plan.daily_bytes)
-    if plan.budget_share < 1:  # Each share must leave the slack of the whole budget.
+    if plan.budget_share < 1:  # Each share leaves its part of the whole budget's slack.
         margin_bytes = compute_download_slack_bytes(plan.daily_bytes)
+        margin_bytes -= compute_borrowed_slack_bytes(plan.daily_bytes, plan.share_bytes, True)
         plan = replace(plan, daily_bytes=plan.share_bytes)
     if contact_bytes + margin_bytes > plan.daily_bytes:
         raise InputError(

@@ -11,25 +11,14 @@ from datetime import datetime, time, timedelta, tzinfo
 import msgspec
 import structlog
 
-from sparsefed.budget.costs import (
-    compute_contact_bytes,
-    compute_payload_expansion,
-    compute_split_overhead_bytes,
-    estimate_download_bytes,
-)
+from sparsefed.budget.capacity import estimate_daily_download_bytes, is_contact_affordable
 from sparsefed.budget.pace import Pace
 from sparsefed.budget.plan import RETAINED_VERSION_COUNT, Plan
 from sparsefed.budget.settings import MAXIMUM_DAILY_BYTES
 from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.privacy import Sharing
-from sparsefed.protocol.slack import (
-    MINIMUM_CHANGED_DAILY_BYTES,
-    compute_download_slack_bytes,
-    compute_ipv6_bytes,
-    compute_margin_bytes,
-    compute_reset_bytes,
-)
+from sparsefed.protocol.slack import MINIMUM_CHANGED_DAILY_BYTES
 from sparsefed.protocol.widening import Widening
 from sparsefed.telemetry.read_options import load_time_zone
 
@@ -112,35 +101,20 @@ def _find_time_zone(name: str) -> tzinfo | None:
         return None
 
 
-def compute_minimum_site_bytes(manifest: Manifest, plan: Plan) -> int:
+def compute_minimum_site_bytes(manifest: Manifest, plan: Plan, manifest_bytes: int = 0) -> int:
     """Return the smallest daily budget with which a device trains the narrowest slice daily."""
-    shell = plan.shells[0]
-    download_bytes, first_download_bytes = (
-        estimate_download_bytes(
-            manifest, plan.recipe.downlink, 0, shell.move_limit, day_count * plan.rounds_per_day
-        )
-        for day_count in (1, _MODEL_AGE_DAYS)
-    )
+    download_bytes = estimate_daily_download_bytes(manifest, plan)
     if plan.pace != Pace.FAST:  # The fast pace never lasts for a whole day.
         download_bytes *= _DOWNLOAD_HEADROOM_FACTOR
-        # A download starts again once its version has left the retention window.
         retained_day_count = max(RETAINED_VERSION_COUNT / plan.rounds_per_day, 1)
+        first_download_bytes = estimate_daily_download_bytes(manifest, plan, _MODEL_AGE_DAYS)
         download_bytes = max(download_bytes, first_download_bytes / retained_day_count)
-    contact_bytes = compute_contact_bytes(download_bytes + shell.upload_bytes)
-
-    def is_sufficient(size: int) -> bool:
-        expansion = compute_payload_expansion(size, is_gateway=False)
-        response_bytes = compute_contact_bytes(download_bytes, expansion) + compute_reset_bytes(
-            size
-        )
-        response_bytes += compute_split_overhead_bytes(expansion) + compute_ipv6_bytes(size)
-        has_slack = size - compute_download_slack_bytes(size, is_gateway=False) >= response_bytes
-        return has_slack and size - compute_margin_bytes(size) >= contact_bytes
-
-    share_bytes = bisect.bisect_left(
-        range(plan.share_bytes), True, MINIMUM_CHANGED_DAILY_BYTES, key=is_sufficient
+    return bisect.bisect_left(
+        range(plan.daily_bytes),
+        True,
+        math.ceil(MINIMUM_CHANGED_DAILY_BYTES / plan.budget_share),
+        key=functools.partial(is_contact_affordable, plan, download_bytes, manifest_bytes),
     )
-    return math.ceil(share_bytes / plan.budget_share)
 
 
 def check_site_budgets(sites: Mapping[str, SiteSettings], minimum_bytes: int) -> None:

@@ -28,7 +28,7 @@ from sparsefed.device.state.state_files import load_record, overwrite_record
 from sparsefed.device.state.storage import DirectoryStorage, StateStorage
 from sparsefed.protocol.credentials import Credential
 from sparsefed.protocol.messages import DEFAULT_MODEL_ID, Reason, Reply, Verdict
-from sparsefed.protocol.slack import compute_margin_bytes
+from sparsefed.protocol.slack import compute_borrowed_slack_bytes, compute_margin_bytes
 from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
 
 METER_FILE_NAME = "meter"
@@ -183,6 +183,8 @@ class WireMeter:
         self._reserved_bytes = self._separate_bytes = 0
         self._model_id = DEFAULT_MODEL_ID
         self._shares: Mapping[int, float] = {}
+        self.is_peer_gateway = True
+        """Whether the current or last TCP peer is a gateway, which needs less slack."""
         # A reboot hides an unknown time, so only a reply in this boot can date bytes.
         self._is_synchronized = False
         if stored_state is None:
@@ -424,11 +426,15 @@ class WireMeter:
             return 0
         counts = state.split_spent_bytes(uptime)
         usable_bytes = self.daily_bytes - compute_recovery_bytes(self.daily_bytes)
-        return sum(
+        size = sum(
             max(int(share * usable_bytes) - counts[model_id], 0)
             for model_id, share in self._shares.items()
             if model_id != self._model_id
         )
+        size -= compute_borrowed_slack_bytes(
+            self.daily_bytes, self.get_share_bytes(), self.is_peer_gateway
+        )
+        return max(size, 0)
 
     def _get_grant_seconds(self) -> float:
         """Return the uptime that pays for one recovery exchange, at the reserve's daily rate.

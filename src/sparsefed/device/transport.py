@@ -227,6 +227,7 @@ class Transport:
 
         The meter's observer gets the cause of a wait.
         """
+        meter.is_peer_gateway = self._is_gateway
         wire_bytes += self.count_routing_bytes(uptime) + self._count_segmentation_bytes(meter)
         slack_bytes = self.count_slack_bytes(meter)
         required_bytes = max(wire_bytes + slack_bytes, MINIMUM_DAILY_BYTES)
@@ -299,7 +300,7 @@ class Transport:
             self._socket.check_original = self._check_original
             self._socket.connect(address, wire_bytes)
             hedge = self._socket.hedge
-            self._is_gateway = self._socket.is_gateway
+            self._is_gateway = meter.is_peer_gateway = self._socket.is_gateway
             if self._socket.fits_budget():
                 break
         else:

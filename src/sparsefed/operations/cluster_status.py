@@ -9,6 +9,7 @@ from sparsefed.budget.settings import Settings
 from sparsefed.budget.sites import SiteSettings
 from sparsefed.coordinator.rollouts.site_names import add_site_names
 from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.model_shares import is_share_sufficient
 from sparsefed.coordinator.state.view import read_view_with
 from sparsefed.operations.backup.freshness import read_backup_state
 from sparsefed.operations.node import NodeInterface, NodeStatus
@@ -68,6 +69,8 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     rollouts: RolloutStatus = RolloutStatus()
     model_names: tuple[str, ...] = (DEFAULT_MODEL_NAME,)
     """Of all the cluster's models. Every other field of a model is of the requested one."""
+    is_share_too_small: bool = False
+    """Whether the model's share of a budget, as an earlier release has accepted it, starves it."""
 
     @property
     def is_merge_late(self) -> bool:
@@ -139,6 +142,9 @@ async def read_cluster_status(context: CoordinatorContext, node: NodeInterface) 
         required_count=view.control.participation_peak.required_count,
         sites=dict(view.sites),
         model_names=(DEFAULT_MODEL_NAME, *(item.name for item in view.control.models.added)),
+        is_share_too_small=not is_share_sufficient(
+            context.manifest, view.control, view.sites.values()
+        ),
         is_worse_than_regression=is_worse,
         rollback_version=rollback_versions[-1] if is_worse and rollback_versions else None,
         changes_since_backup=backup.changes,

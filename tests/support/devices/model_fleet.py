@@ -45,8 +45,9 @@ class DriftTrainer:
 class Device(sparsefed.Host):
     """`trainer_types` are by the name of an added model."""
 
-    def __init__(self, fleet, directory, trainer_types):
+    def __init__(self, fleet, directory, trainer_types, addresses=None, proxy=None):
         self.time = START_TIME
+        self._addresses, self._proxy = addresses, proxy
         self.poll_count = self.connection_count = 0
         self.failing_model_ids = set()
         self.daily_bytes = collections.defaultdict(collections.Counter)
@@ -63,7 +64,12 @@ class Device(sparsefed.Host):
         agent = self._stack.enter_context(sparsefed.open_agent(self.directory))
         self.trainers, self.runner = {"default": DriftTrainer(agent)}, None
         context = create_ssl_context(agent.credential.authority_certificate)
-        transport = Transport(agent.credential.addresses, context, get_header=self._get_header)
+        transport = Transport(
+            self._addresses or agent.credential.addresses,
+            context,
+            get_header=self._get_header,
+            proxy=self._proxy,
+        )
         self._connect, transport.connect = transport.connect, self._count_connection
         self._post, transport.post = transport.post, self._post_request
 
@@ -134,11 +140,11 @@ class ModelFleet(OperatedCluster):
         super().__init__(cluster, stack.enter_context(cluster.create_operator_client()))
         self.devices, self.window = [], None
 
-    def add_device(self, tier=512, **trainer_types):
+    def add_device(self, tier=512, site="site", addresses=None, proxy=None, **trainer_types):
         name = f"ap-{len(self.devices)}"
-        options = "--device", name, "--site", "site", "--tier", tier
+        options = "--device", name, "--site", site, "--tier", tier
         self.read_output("enroll", *options, "--output-directory", self.directory / name)
-        self.devices.append(Device(self, self.directory / name, trainer_types))
+        self.devices.append(Device(self, self.directory / name, trainer_types, addresses, proxy))
         return self.devices[-1]
 
     def add_model(self, name, share, *options, side=48):
@@ -146,6 +152,11 @@ class ModelFleet(OperatedCluster):
         path.write_text(create_manifest(side).to_json())
         options = "--budget-share", share, "--manifest", path, *options
         return self.read_output("add-model", name, *options)
+
+    def replace_model(self, side, options):
+        path = self.directory / "replacement.json"
+        path.write_text(create_manifest(side).to_json())
+        return self.read_output("replace-model", "--manifest", path, *options)
 
     def get_versions(self):
         return {model.name: model.version for model in self.client.list_models()}

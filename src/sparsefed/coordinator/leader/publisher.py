@@ -137,7 +137,7 @@ class Publisher:
             rollback_target=rollback_target,
             is_withheld=0 < update_counts[0] < view.control.plan.minimum_update_count,
         )
-        oldest_version = await retention.find_oldest_version(context.model, view.head)
+        oldest_version = await retention.find_oldest_version(context, view)
         head, transaction = _create_next_head(view.head, record, oldest_version), Transaction()
         if rollback_target is not None and head.rollouts_digest:
             rollouts = roll_back(view.rollouts, rollback_target, version, view.time)

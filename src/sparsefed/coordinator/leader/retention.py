@@ -2,7 +2,8 @@
 
 import asyncio
 
-from sparsefed.budget.plan import RETAINED_VERSION_COUNT
+from sparsefed.budget.capacity import count_download_versions
+from sparsefed.budget.plan import MAXIMUM_RETAINED_VERSION_COUNT, RETAINED_VERSION_COUNT
 from sparsefed.coordinator.downloads.differences import SNAPSHOT_INTERVAL
 from sparsefed.coordinator.leader.master import MasterModel
 from sparsefed.coordinator.models.blob_holds import apply_holds
@@ -12,18 +13,15 @@ from sparsefed.coordinator.models.records import (
     Head,
     Snapshot,
 )
-from sparsefed.coordinator.models.store import ModelStore
 from sparsefed.coordinator.models.versions import write_payloads
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.transactions import (
     run_queries,
     run_query,
 )
+from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.model.manifest import Manifest
 from sparsefed.storage.blobs import BlobData
-
-# The retention window extends to the last good version. This bounds an ignored alert's disk use.
-_MAXIMUM_GOOD_VERSION_AGE = 16_384
 
 # These bound the time that a new standby or leader needs for its replay.
 _CHECKPOINT_INTERVAL = 16
@@ -39,15 +37,21 @@ async def write_snapshot(context: CoordinatorContext, model: MasterModel) -> Sna
     return Snapshot(model.version, lattice)
 
 
-async def find_oldest_version(store: ModelStore, head: Head) -> int:
-    """Return the start of the retention window after the next version: a snapshot's version."""
-    oldest_version = head.version + 1 - RETAINED_VERSION_COUNT
+async def find_oldest_version(context: CoordinatorContext, view: ClusterView) -> int:
+    """Return the start of the retention window after the next version: a snapshot's version.
+
+    The window covers a first download on the smallest budget, and the last good version.
+    """
+    store, head, plan = context.model, view.head, view.control.plan
+    budgets = {plan.daily_bytes, *filter(None, (site.daily_bytes for site in view.sites.values()))}
+    version_count = count_download_versions(context.manifest, plan, min(budgets))
+    oldest_version = head.version + 1 - max(version_count, RETAINED_VERSION_COUNT)
     if oldest_version < head.oldest_version + SNAPSHOT_INTERVAL:
         return head.oldest_version
     health = await run_query(store.metadata, store.health)
     good_version = health.last_good_version if health else 0
     # Version 0 needs no stored data.
-    if good_version >= max(1, head.oldest_version, head.version - _MAXIMUM_GOOD_VERSION_AGE):
+    if good_version >= max(1, head.oldest_version, head.version - MAXIMUM_RETAINED_VERSION_COUNT):
         oldest_version = min(oldest_version, good_version)
     return oldest_version // SNAPSHOT_INTERVAL * SNAPSHOT_INTERVAL
 

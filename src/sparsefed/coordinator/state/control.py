@@ -9,7 +9,7 @@ import structlog
 from msgspec.structs import replace
 
 from sparsefed.budget.pace import Pace
-from sparsefed.budget.planner import check_cohort_size, check_upload_budget, create_plan
+from sparsefed.budget.planner import check_cohort_size, create_plan
 from sparsefed.budget.progress import Progress
 from sparsefed.budget.settings import Settings
 from sparsefed.coordinator.fleet.records import Clock, Window
@@ -18,9 +18,12 @@ from sparsefed.coordinator.models.records import Head, Rollback
 from sparsefed.coordinator.models.versions import check_version_is_readable
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control_parts import split_control
-from sparsefed.coordinator.state.model_shares import check_model_settings, check_other_models
+from sparsefed.coordinator.state.model_shares import (
+    check_budgets,
+    check_model_settings,
+    check_other_models,
+)
 from sparsefed.coordinator.state.records import Control
-from sparsefed.coordinator.state.site_budgets import check_sites_after_change
 from sparsefed.coordinator.state.transactions import Transaction
 from sparsefed.coordinator.state.view import ClusterView, compare_plan, read_view, write_head
 from sparsefed.errors import InputError
@@ -121,23 +124,21 @@ def refresh_plan(manifest: Manifest, view: ClusterView) -> Control:
 def apply_settings(manifest: Manifest, view: ClusterView, settings: Settings) -> Control:
     """Return the control record for new `settings`. Raise InputError if they cannot fit."""
     control = replan_control(manifest, view, settings, view.control.device_counts)
-    # A budget that an earlier release has accepted must not block other changes.
-    new_sizes, old_sizes = (
-        (plan.daily_bytes, plan.shells[0].upload_bytes, plan.shells[0].norm_bound)
-        for plan in (control.plan, view.control.plan)
-    )
-    if new_sizes != old_sizes:
-        check_upload_budget(control.plan)
     # These settings must change even while the fleet is too small for its cohort.
     previous = view.control.settings
     exempt_names = ("paused", "quorum", "minimum_update_count", "device_addresses", "widening")
     exempt = {name: getattr(previous, name) for name in exempt_names}
-    if replace(settings, **exempt) != previous:
-        check_cohort_size(control.plan, settings)
-    if replace(settings, **exempt) != previous or any(
-        getattr(settings, name) != exempt[name] for name in ("quorum", "minimum_update_count")
+    is_changed = replace(settings, **exempt) != previous
+    if (
+        is_changed
+        or control.plan.shells[0].upload_bytes != view.control.plan.shells[0].upload_bytes
+        or any(
+            getattr(settings, name) != exempt[name] for name in ("quorum", "minimum_update_count")
+        )
     ):
-        check_sites_after_change(view.sites, manifest, view.control, control)
+        check_budgets(manifest, control, view.sites, view.control)
+    if is_changed:
+        check_cohort_size(control.plan, settings)
     return control
 
 

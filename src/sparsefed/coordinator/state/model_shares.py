@@ -1,9 +1,12 @@
 """Checks that every model can still be planned after a change to the budget or to its shares."""
 
-from collections.abc import Mapping
+import contextlib
+from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
+from sparsefed.budget.capacity import estimate_daily_download_bytes, is_contact_affordable
+from sparsefed.budget.plan import Plan
 from sparsefed.budget.planner import check_upload_budget, create_plan
 from sparsefed.budget.settings import Settings
 from sparsefed.budget.sites import SiteSettings
@@ -11,7 +14,11 @@ from sparsefed.coordinator.fleet.registry import MODEL_SETTING_NAMES, ModelRegis
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.model_contexts import load_context
 from sparsefed.coordinator.state.records import Control
-from sparsefed.coordinator.state.site_budgets import check_sites
+from sparsefed.coordinator.state.site_budgets import (
+    check_sites,
+    check_sites_after_change,
+    count_manifest_bytes,
+)
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
@@ -70,24 +77,78 @@ async def check_other_models(
         view = await read_view(other)
         try:
             check_sites(changed_sites or {}, other.manifest, view.control)
-            check_lower_share(other.manifest, view.control, view.sites, share, daily_bytes)
+            check_share_change(other.manifest, view.control, view.sites, share, daily_bytes)
         except InputError as error:
             raise InputError(describe_misfit(name, share, daily_bytes, error)) from error
 
 
-def check_lower_share(
+def check_share_change(
     manifest: Manifest,
     control: Control,
     sites: Mapping[str, SiteSettings],
     share: float,
     daily_bytes: int,
 ) -> None:
-    """Raise InputError if `share` of `daily_bytes` is below that of `control`, and too small."""
-    if int(share * daily_bytes) < control.plan.share_bytes:
-        settings = replace(control.settings, daily_bytes=daily_bytes, budget_share=share)
-        plan = create_plan(manifest, settings, control.device_counts)
+    """Raise InputError if the model of `control` does not fit a new `share` of `daily_bytes`."""
+    if (share, daily_bytes) == (control.plan.budget_share, control.plan.daily_bytes):
+        return
+    settings = replace(control.settings, daily_bytes=daily_bytes, budget_share=share)
+    try:
+        plan = create_plan(manifest, settings, control.device_counts, pace=control.progress.pace)
+    except InputError:
+        if int(share * daily_bytes) < control.plan.share_bytes:
+            raise
+        return  # Settings of an earlier release that cannot be planned keep their plan.
+    check_budgets(manifest, replace(control, settings=settings, plan=plan), sites, control)
+
+
+def check_budgets(
+    manifest: Manifest,
+    control: Control,
+    sites: Mapping[str, SiteSettings],
+    previous: Control | None = None,
+) -> None:
+    """Raise InputError unless the model trains on its share of the fleet's and each site's budget.
+
+    Every change of a budget, a share or a model calls this. What did not fit with `previous`
+    either, as an earlier release has accepted it, blocks only a change that makes it worse.
+    """
+    plan = control.plan
+    if previous is None or _get_contact_sizes(plan) != _get_contact_sizes(previous.plan):
         check_upload_budget(plan)
-        check_sites(sites, manifest, replace(control, settings=settings, plan=plan))
+    if not is_share_sufficient(manifest, control) and (
+        previous is None
+        or plan.share_bytes < previous.plan.share_bytes
+        or is_share_sufficient(manifest, previous)
+    ):
+        raise InputError(
+            f"{plan.share_bytes:,} bytes a day do not pay for a contact through a load balancer, "
+            "with the manifest or a day's versions; raise the share or daily_bytes"
+        )
+    if previous is None:
+        check_sites(sites, manifest, control)
+    else:
+        check_sites_after_change(sites, manifest, previous, control)
+
+
+def is_share_sufficient(
+    manifest: Manifest, control: Control, sites: Iterable[SiteSettings] = ()
+) -> bool:
+    """Return whether one of several models can follow its versions on every daily budget."""
+    plan = control.plan
+    if plan.budget_share == 1:
+        return True
+    with contextlib.suppress(InputError):  # The fast pace never lasts for a whole day.
+        plan = create_plan(manifest, control.settings, control.device_counts)
+    download_bytes = estimate_daily_download_bytes(manifest, plan)
+    manifest_bytes = count_manifest_bytes(manifest, control)
+    daily_bytes = min([plan.daily_bytes, *filter(None, (site.daily_bytes for site in sites))])
+    return is_contact_affordable(plan, download_bytes, manifest_bytes, daily_bytes)
+
+
+def _get_contact_sizes(plan: Plan) -> tuple[int, ...]:
+    shell = plan.shells[0]
+    return plan.daily_bytes, plan.share_bytes, shell.upload_bytes, shell.norm_bound
 
 
 def describe_misfit(name: str, share: float, daily_bytes: int, error: InputError) -> str:

@@ -9,6 +9,7 @@ from sparsefed.budget.sites import SiteSettings, check_site_budgets, compute_min
 from sparsefed.coordinator.state.records import Control
 from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
+from sparsefed.protocol.manifest_transfer import compress_manifest
 from sparsefed.protocol.tiers import TIERS
 
 # The minimum grows with the fleet. It is computed for this size too, so that no enrollment up to it
@@ -26,7 +27,13 @@ def find_minimum_site_bytes(manifest: Manifest, control: Control) -> int:
     with contextlib.suppress(InputError):
         for counts in control.device_counts, reference_counts:
             plans += [create_plan(manifest, control.settings, counts, pace=p) for p in paces]
-    return max(compute_minimum_site_bytes(manifest, plan) for plan in plans)
+    manifest_bytes = count_manifest_bytes(manifest, control)
+    return max(compute_minimum_site_bytes(manifest, plan, manifest_bytes) for plan in plans)
+
+
+def count_manifest_bytes(manifest: Manifest, control: Control) -> int:
+    """Return what each new device downloads first. It is enrolled with the default model's."""
+    return len(compress_manifest(manifest)) if control.model_id else 0
 
 
 def check_sites(sites: Mapping[str, SiteSettings], manifest: Manifest, control: Control) -> None:

@@ -45,8 +45,8 @@ from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import amend_replacement, apply_settings
 from sparsefed.coordinator.state.control_parts import join_added_control, split_control
 from sparsefed.coordinator.state.model_shares import (
-    check_lower_share,
     check_model_settings,
+    check_share_change,
     describe_misfit,
 )
 from sparsefed.coordinator.state.records import (
@@ -384,7 +384,7 @@ def _check_added_models(
         share = model.budget_share
         try:
             check_sites(changed_sites, manifest, control)
-            check_lower_share(manifest, control, sites, share, daily_bytes)
+            check_share_change(manifest, control, sites, share, daily_bytes)
         except InputError as error:
             raise InputError(
                 f"{describe_misfit(model.name, share, daily_bytes, error)}. Restore with --pause "

@@ -3,12 +3,11 @@
 import asyncio
 import io
 from pathlib import Path
-from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.budget.memory import find_minimum_tier, fits_tier
+from sparsefed.budget.memory import estimate_agent_bytes, find_minimum_tier, fits_tier
 from sparsefed.budget.plan import Plan
 from sparsefed.budget.recipe import PRESETS
 from sparsefed.budget.settings import Settings, apply_changes
@@ -21,7 +20,13 @@ from sparsefed.coordinator.models.segments import count_updates
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import REPLACED_MODEL_MESSAGE
 from sparsefed.coordinator.state.model_contexts import load_context
-from sparsefed.coordinator.state.model_shares import check_model_settings, check_other_models
+from sparsefed.coordinator.state.model_shares import (
+    check_budgets,
+    check_model_settings,
+    check_other_models,
+    describe_misfit,
+)
+from sparsefed.coordinator.state.records import Control
 from sparsefed.coordinator.state.view import ClusterView, compare_plan, read_view, write_head
 from sparsefed.errors import InputError
 from sparsefed.model.conventions import check_new_manifest
@@ -34,6 +39,8 @@ from sparsefed.protocol.manifest_transfer import (
     decompress_manifest,
 )
 from sparsefed.protocol.messages import DEFAULT_MODEL_ID
+from sparsefed.protocol.models import DEFAULT_MODEL_NAME
+from sparsefed.protocol.slack import compute_response_limit
 from sparsefed.protocol.tiers import TIERS
 
 _FORMAT_KEY = "forecaster_format"
@@ -62,7 +69,9 @@ async def request_new_model(
         return not await _cancel_other_replacement(context, view, digest)
     changes = _keep_budget(view) | request.setting_changes
     changes = reset_recipe(view.control.settings, context.manifest, manifest) | changes
-    changes |= await _check_beside_other_models(context, view, manifest, changes)
+    check_model_settings(view.control, apply_changes(view.control.settings, changes))
+    control = plan_new_model(manifest, view, changes, None)
+    changes |= await _check_beside_other_models(context, view, manifest, control)
     check_manifest_size(view, manifest, plan_new_model(manifest, view, changes, None).plan)
     if not await _cancel_other_replacement(context, view, digest):
         return True
@@ -97,12 +106,13 @@ async def request_undo(context: CoordinatorContext, request: UndoRequest) -> boo
         raise InputError(REPLACED_MODEL_MESSAGE)
     previous, changes = current.previous, request.setting_changes
     manifest = decompress_manifest(previous.manifest)
-    changes = changes | await _check_beside_other_models(context, view, manifest, changes)
+    check_model_settings(view.control, apply_changes(view.control.settings, changes))
     control = plan_new_model(manifest, view, changes, previous)
     # A budget that was automatic for the previous model too returns to its earlier value.
     if control.settings.daily_bytes is None and previous.settings.daily_bytes is not None:
         changes = _keep_budget(view) | changes
         control = plan_new_model(manifest, view, changes, previous)
+    changes = changes | await _check_beside_other_models(context, view, manifest, control)
     # A device that has been enrolled since must download the manifest.
     if sum(view.control.device_counts.values()) > previous.device_count:
         check_manifest_size(view, manifest, control.plan)
@@ -144,22 +154,35 @@ async def choose_minimum_tier(
 
 
 async def _check_beside_other_models(
-    context: CoordinatorContext, view: ClusterView, manifest: Manifest, changes: dict[str, Any]
+    context: CoordinatorContext, view: ClusterView, manifest: Manifest, control: Control
 ) -> dict[str, int]:
-    """Raise InputError, or return the change that keeps a larger added model from small tiers."""
-    control = view.control
-    check_model_settings(control, settings := apply_changes(control.settings, changes))
+    """Raise InputError, or return the change that keeps an added model from tiers without room.
+
+    `manifest` starts with `control`, in which an undo may have reverted the budget and the tier.
+    """
     if not control.models.added:
         return {}
-    registry = control.models.replace_settings(context.model_id, settings)
-    await check_other_models(context, registry, settings.daily_bytes or control.plan.daily_bytes)
-    if manifest.parameter_count <= context.manifest.parameter_count:
-        return {}
+    registry = control.models.replace_settings(context.model_id, control.settings)
+    await check_other_models(context, registry, control.plan.daily_bytes)
+    try:
+        check_budgets(manifest, control, view.sites)
+    except InputError as error:
+        model, plan = registry.find_by_id(context.model_id), control.plan
+        name = model.name if model else DEFAULT_MODEL_NAME
+        message = describe_misfit(name, plan.budget_share, plan.daily_bytes, error)
+        raise InputError(message) from error
+    is_larger = any(
+        estimate_agent_bytes(tier, [manifest]) > estimate_agent_bytes(tier, [context.manifest])
+        for tier in TIERS
+    )
     if not context.model_id:
-        await _check_default_fits(context, registry, manifest)
+        if is_larger:
+            await _check_default_fits(context, registry, manifest)
         return {}
-    tier = await choose_minimum_tier(context, registry, manifest)
-    return {"minimum_tier": max(tier, settings.minimum_tier or 0)}
+    tier, current_tier = (item.settings.minimum_tier or 0 for item in (control, view.control))
+    if not is_larger and tier >= current_tier:
+        return {}
+    return {"minimum_tier": max(await choose_minimum_tier(context, registry, manifest), tier)}
 
 
 async def _check_default_fits(
@@ -232,8 +255,13 @@ def _decode_weights(data: bytes | None, manifest: Manifest) -> NDArray[np.float3
 
 def check_manifest_size(view: ClusterView, manifest: Manifest, plan: Plan) -> None:
     site_budgets = [site.daily_bytes for site in view.sites.values() if site.daily_bytes]
-    lowest_budget = int(plan.budget_share * min([plan.daily_bytes, *site_budgets]))
-    limit = min(int(_MAXIMUM_MANIFEST_BUDGET_SHARE * lowest_budget), MAXIMUM_COMPRESSED_BYTES)
+    daily_bytes = min([plan.daily_bytes, *site_budgets])
+    lowest_budget = int(plan.budget_share * daily_bytes)
+    limit = min(
+        int(_MAXIMUM_MANIFEST_BUDGET_SHARE * lowest_budget),
+        compute_response_limit(daily_bytes, lowest_budget - plan.contact_overhead_bytes),
+        MAXIMUM_COMPRESSED_BYTES,
+    )
     if (size := len(compress_manifest(manifest))) > limit:
         raise InputError(
             f"the compressed manifest has {size:,} bytes, but with a budget of {lowest_budget:,} "

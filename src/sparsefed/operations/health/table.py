@@ -349,6 +349,16 @@ CONDITIONS = (
         query={"view": "settings"},
     ),
     Condition(
+        "share_too_small",
+        WARNING,
+        lambda facts: facts.status.is_share_too_small,
+        "A share of {status.plan.budget_share:g} of the smallest daily budget may not pay for this "
+        "model's manifest or versions.",
+        "Change the shares with 'sparsefed configure --model NAME --budget-share', raise the "
+        "budget of the fleet or the site, or remove a model.",
+        query={"view": "settings"},
+    ),
+    Condition(
         "budget_overrun",
         WARNING,
         lambda facts: facts.total.overrun_count,

@@ -10,7 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from sparsefed.budget.pace import Pace
-from sparsefed.budget.planner import check_cohort_size, check_upload_budget, create_plan
+from sparsefed.budget.planner import check_cohort_size, create_plan
 from sparsefed.budget.progress import Progress
 from sparsefed.budget.settings import apply_changes, get_mode
 from sparsefed.coordinator.fleet.registry import MODEL_SETTING_NAMES, AddedModel, ModelRegistry
@@ -26,12 +26,12 @@ from sparsefed.coordinator.state.model_contexts import load_context, read_regist
 from sparsefed.coordinator.state.model_shares import (
     CONTROL_SHARE_MESSAGE,
     MINIMUM_SHARE,
+    check_budgets,
     check_other_models,
     check_shares,
     describe_misfit,
 )
 from sparsefed.coordinator.state.records import Control
-from sparsefed.coordinator.state.site_budgets import check_sites
 from sparsefed.coordinator.state.view import ClusterView, compare_plan, read_view
 from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
@@ -141,7 +141,6 @@ async def _plan_model(
         raise InputError(f"minimum_tier must be one of {TIERS}, not {settings.minimum_tier}")
     try:
         plan = create_plan(manifest, settings, default.device_counts, pace=Pace.FAST)
-        check_upload_budget(plan)
         check_cohort_size(plan, settings)
         control = Control(
             settings,
@@ -154,7 +153,7 @@ async def _plan_model(
             model_id=model.model_id,
             fleet_settings=default.settings,
         )
-        check_sites(view.sites, manifest, control)
+        check_budgets(manifest, control, view.sites)
         check_manifest_size(dataclasses.replace(view, control=control), manifest, plan)
     except InputError as error:
         message = describe_misfit(name, model.budget_share, default.plan.daily_bytes, error)
