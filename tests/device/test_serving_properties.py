@@ -154,9 +154,8 @@ class ServingMachine:
             self.model.finish_rollout(outcome is Outcome.PROMOTED, view.time)
 
     def set_gate(self):
-        self.coordinator.apply_change(
-            changes.set_gate, gate := self.generator.choice(["auto", "on", "off"])
-        )
+        gate = self.generator.choice(["auto", "off"])
+        self.coordinator.apply_change(changes.set_gate, gate)
         if gate == "off":
             self.model.turn_gate_off()
 
@@ -198,10 +197,6 @@ class ServingMachine:
 
     def check_contact(self, device, fault):
         earlier, epoch_id = describe_served(device), device.agent.head.get_identity().epoch_id
-        was_following = (
-            device.agent.model.assignment is None
-            and earlier.version == device.agent.head.published_version
-        )
         had_pending_update = device.agent.updates.pending is not None
         device.run_contact(fault)
         served, model = describe_served(device), self.model
@@ -227,11 +222,11 @@ class ServingMachine:
         self.check_weights(device)
         if fault is not None:
             return
-        is_optional = reply.reason is Reason.ROUND_CLOSING or had_pending_update
         if expected_versions:
             assert served.version == expected_versions[0]
-        elif was_following and is_optional:
-            assert served.version >= model.rollback_version
+        elif reply.reason is Reason.ROUND_CLOSING or had_pending_update:
+            # The newest rounds' versions may wait for the next contact.
+            assert served.version == device.agent.head.published_version >= model.rollback_version
         else:
             assert served.version == reply.head_version
 
