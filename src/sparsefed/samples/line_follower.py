@@ -14,6 +14,7 @@ _SIGNATURE_BYTES = 16_384  # A rewrite in place can revise a row without changin
 # A file that follows the first can be parsed during training, where the cells of a full batch would
 # add a megabyte to the agent's peak of memory.
 _LATER_BATCH_BYTES = 8_192
+_PREFIX_BYTES = 4_096
 
 
 @dataclass(frozen=True, slots=True)
@@ -54,6 +55,7 @@ class LineFollower:
         """That of the file with the newest batch."""
         self._start: FileStart | None = FileStart.REPLACED
         self._batch_bytes = MAXIMUM_LINE_LENGTH
+        self._rotated_identity = self._read_rotated_identity()
         for candidate in (path, self._rotated_path):
             with suppress(OSError):
                 self._open_file(candidate)
@@ -66,19 +68,44 @@ class LineFollower:
 
     def read_batches(self) -> Iterator[LineBatch]:
         """Yield the lines that were completed since the last call, in batches of bounded size."""
-        # Checked before the last read, so that no line written before a rename is missed.
-        is_replaced = self._is_open_file(self._path) is False
-        try:
-            yield from self._read_to_end()
-        except OSError:
+        while True:
+            # Checked before the last read, so that no line written before a rename is missed.
+            is_replaced = self._is_open_file(self._path) is False
+            try:
+                yield from self._read_to_end()
+            except OSError:
+                if not is_replaced:
+                    raise
             if not is_replaced:
-                raise
-        if is_replaced:
+                return
             is_rotated = self.position.offset and self._is_open_file(self._rotated_path)
-            self._open_file(self._path)
-            self._start = FileStart.ROTATED if is_rotated else FileStart.REPLACED
+            # After two rotations, `<path>.1` is a file that has not been open.
+            is_skipped = self._open_new_rotated_file()
+            if not is_skipped:
+                self._open_file(self._path)
+            self._start = FileStart.ROTATED if is_rotated or is_skipped else FileStart.REPLACED
             self.position = Position()
-            yield from self._read_to_end()
+
+    def _read_rotated_identity(self) -> tuple[int, bytes] | None:
+        """Return the inode number of `<path>.1`, which can be reused, and its first bytes."""
+        with suppress(OSError):
+            descriptor = os.open(self._rotated_path, os.O_RDONLY | os.O_NONBLOCK)
+            try:
+                return os.fstat(descriptor).st_ino, os.pread(descriptor, _PREFIX_BYTES, 0)
+            finally:
+                os.close(descriptor)
+        return None
+
+    def _open_new_rotated_file(self) -> bool:
+        """Open `<path>.1` and return True if it is new since the last call, and not open."""
+        known, identity = self._rotated_identity, self._read_rotated_identity()
+        self._rotated_identity = identity
+        if identity is None or self._is_open_file(self._rotated_path):
+            return False
+        if known and identity[0] == known[0] and identity[1].startswith(known[1]):
+            return False
+        self._open_file(self._rotated_path)
+        return True
 
     def _open_file(self, path: Path) -> None:
         # Without O_NONBLOCK, opening a named pipe would block the agent.
@@ -113,7 +140,9 @@ class LineFollower:
             signature = self._read_signature(self.position.offset)
             # The size alone would miss a truncated file that has grown past the offset again.
             if zlib.crc32(signature) != self.position.checksum:
-                self.position, self._start = Position(), FileStart.REPLACED
+                # `copytruncate` leaves the unread lines in `<path>.1`.
+                if not (self._open_new_rotated_file() and self._has_position(self.position)):
+                    self.position, self._start = Position(), FileStart.REPLACED
                 continue
             data = trim_partial_line(data[: self._batch_bytes]) or trim_partial_line(data)
             if not data:

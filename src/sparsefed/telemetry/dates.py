@@ -56,9 +56,9 @@ def infer_date_orders(
     """Return the orders that fit `written_dates` best, or raise `AmbiguityError` if they differ.
 
     The evidence is, by priority: rows that continue through midnight, dates that another order
-    cannot read, dates that another order puts whole years apart, and the year of `known_date`,
-    which is that of a device's newest stored row. The result is empty if no order fits, and has
-    several orders if they give the same dates.
+    cannot read, dates that another order puts whole years apart, and `known_date`, which is
+    that of a device's newest stored row: its year, and then the date itself or the next. The result
+    is empty if no order fits, and has several orders if they give the same dates.
     """
     rows = [row for row in written_dates if needs_date_order(row[0])]
     readings = {order: _parse_valid_dates(rows, order) for order in get_args(DateOrder)}
@@ -75,6 +75,9 @@ def infer_date_orders(
         orders = _exclude_anniversaries(orders, readings)
         if known_date:
             orders = _select_year_position(orders, readings, known_date)
+    if known_date:
+        next_dates = {known_date, known_date + timedelta(days=1)}
+        orders = [x for x in orders if any(day in next_dates for day, _ in readings[x])] or orders
     if all(readings[order] == readings[orders[0]] for order in orders):
         return orders
     subject = "day, month and year" if "year_first" in orders else "day and month"
