@@ -13,6 +13,7 @@ from pathlib import Path
 import numpy as np
 
 from sparsefed.cli.main import main as run_command
+from sparsefed.device.host import Host
 from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.samples.csv_rows import CsvRows
@@ -46,7 +47,7 @@ def print_cpu_seconds(name, operation):
 def time_poll(path):
     lines = generate_lines(28 * ROWS_PER_DAY + 3)
     path.write_text(HEADER + "".join(lines[:-3]))
-    source = CsvRows(path, ReadOptions(), RowLog(MemoryStorage(), COLUMNS), time.monotonic)
+    source = CsvRows(path, ReadOptions(), RowLog(MemoryStorage(), COLUMNS), Host())
     new_lines = iter(lines[-3:])
     source.read_rows()
     with path.open("a", buffering=1) as file:

@@ -126,6 +126,20 @@ def test_power_loss_costs_less_than_an_hour_of_counts(tmp_path):
     assert 5 * 97 - 60 <= device.get_counts().minute_count <= 5 * 98
 
 
+def test_kill_loses_no_count(tmp_path_factory):
+    def count_day(kill_period):
+        device = AccessPoint(tmp_path_factory.mktemp("device"), 20, START_TIME + 20 * 3_600)
+        device.host.record_impact_group(1, ())
+        for row in range(1, 41):
+            device.add_rows(1)
+            if row % kill_period == 0:
+                device.start_agent()
+        [impact_counts] = device.host.list_impact_counts()
+        return impact_counts.minute_count, device.get_counts().minute_count
+
+    assert count_day(7) == count_day(100)
+
+
 def test_rewritten_file_repeats_no_line(tmp_path):
     device = AccessPoint(tmp_path)
     device.empty_file()

@@ -65,7 +65,7 @@ class Device:
         return [parse_time(line["origin_timestamp"]) - START_TIME for line in lines]
 
 
-@pytest.fixture(params=["json"])
+@pytest.fixture(params=["json", "csv"])
 def device(request, tmp_path):
     return Device(tmp_path, request.param)
 

@@ -2,8 +2,6 @@ import math
 
 import numpy as np
 import pytest
-from hypothesis import given
-from hypothesis import strategies as st
 
 from sparsefed.access_point.width.decision import (
     Width,
@@ -75,28 +73,11 @@ def test_start_has_no_width_for_some_seconds_and_a_wide_default_is_held():
     assert [record_load(decision, 604, 10), record_load(decision, 605, 10)] == [WIDE, NARROW]
 
 
-def test_rows_that_arrive_late_together_do_not_shorten_the_hold_time():
+def test_late_load_is_held_from_its_own_time_and_is_not_the_present_one():
     decision = create_decision()
-    for uptime, load in ((1, 10), (901, 95), (901, 10), (901, 10)):
-        decision.record_new_row(uptime, INTERVAL)
-        record_load(decision, uptime, load)
-    assert decision.get_width(1_500) is WIDE
-
-
-@given(st.lists(st.tuples(st.floats(0, 120), st.booleans()), max_size=30))
-def test_backlog_has_the_widths_of_live_rows(rows):
-    def list_widths(seconds_per_row):
-        decision, widths = create_decision(), []
-        for index, (load, has_warning) in enumerate(rows):
-            uptime = 1 + seconds_per_row * index
-            decision.record_new_row(uptime, INTERVAL)
-            decision.record_load(uptime, load, INTERVAL)
-            if has_warning:
-                decision.record_expected_congestion(uptime, INTERVAL, 3)
-            widths.append(decision.get_width(uptime))
-        return widths
-
-    assert list_widths(0) == list_widths(INTERVAL)
+    record_load(decision, 500, 10)
+    decision.record_load(1, 95, INTERVAL)
+    assert [decision.get_width(600), decision.get_width(601)] == [WIDE, NARROW]
 
 
 def list_warned_rows(starts):

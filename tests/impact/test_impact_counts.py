@@ -97,6 +97,37 @@ def test_new_group_starts_a_new_count_and_a_few_rows_are_never_reported():
     assert [(x.day, x.group, x.minute_count) for x in counter.list_counts()] == [(DAY + 1, 3, 1440)]
 
 
+def count_rows(counter, start_time, row_count):
+    telemetry = Telemetry(start_time, 300, ("load",), np.ones((row_count, 1), np.float32))
+    outputs = dict.fromkeys(telemetry.timestamps.tolist(), RowOutputs(1.0, 2.0, False))
+    counter.record_outputs(telemetry, outputs)
+
+
+@pytest.mark.parametrize("wrong_day", [0, DAY - 1, DAY + 400])
+def test_wrong_dates_do_not_finish_a_day(wrong_day):
+    counter = create_counter(storage := MemoryStorage())
+    counter.receive_reply(ImpactGroup.FLEET, ())
+    count_rows(counter, DAY * 86_400, 76)
+    count_rows(counter, wrong_day * 86_400, 10)
+    counter.record_coordinator_time(DAY * 86_400 + 26_000)
+    counter.save_counts()
+    counter = create_counter(storage)
+    count_rows(counter, DAY * 86_400 + 86 * 300, 210)
+    row_count = 72 + 6 * (wrong_day < DAY) + 199
+    assert [(x.day, x.minute_count) for x in counter.list_counts()] == [(DAY, 5 * row_count)]
+
+
+@pytest.mark.parametrize("is_online", [False, True])
+def test_day_before_an_outage_is_finished_once_it_has_surely_ended(is_online):
+    counter = create_counter(None)
+    counter.receive_reply(ImpactGroup.FLEET, ())
+    count_rows(counter, DAY * 86_400, 76)
+    count_rows(counter, (DAY + 3) * 86_400, 10 if is_online else 300)
+    if is_online:
+        counter.record_coordinator_time((DAY + 3) * 86_400 + 3_000)
+    assert (counter.list_counts()[0].day, counter.list_counts()[0].minute_count) == (DAY, 360)
+
+
 def create_check_in(*counts):
     return CheckIn(0, None, 1, DAY, 5_000, 1_000, (), impact_counts=counts)
 

@@ -387,3 +387,90 @@ def test_memory_of_a_start_or_a_replacement_does_not_grow_with_the_file(tmp_path
         tracemalloc.stop()
     assert device.host.source.row_source.log.list_times()[-1] == rows[-1][0]
     assert max(peaks) < 3_000_000
+
+
+def reboot_with_lines(device, rows):
+    """The file is in memory, and has `rows` when the agent starts."""
+    device.uptime += 10**6
+    device.add_rows(1)
+    device.host.save_state()
+    device.path.write_text(HEADER + format_rows(rows))
+    device.uptime = 30 * INTERVAL
+    return device.start_agent()
+
+
+def test_no_line_of_a_boot_without_a_clock_is_lost(device):
+    for load, line_count in [(50, 20), (60, 28)]:  # The second boot repeats the dates.
+        rows = [(INTERVAL * row, load + row % 3) for row in range(line_count)]
+        device.time = rows[-1][0] if load == 60 else device.time
+        assert reboot_with_lines(device, rows) == [time for time, _ in rows]
+
+
+def test_export_after_a_reboot_repeats_no_row(device):
+    rows = [*list(device.loads.items())[-20:], (device.time + 2 * INTERVAL, 25)]
+    device.uptime += 10**6
+    device.add_rows(1)
+    rows.insert(-1, (device.time, device.loads[device.time]))
+    device.path.write_text(HEADER + format_rows(rows))
+    device.uptime = 30 * INTERVAL
+    assert device.start_agent() == [rows[-1][0]]
+
+
+def test_fast_logger_whose_clock_is_behind_is_followed_and_the_loss_is_named(tmp_path, caplog):
+    device = AccessPoint(tmp_path, interval_seconds=INTERVAL)
+    device.path.write_text(HEADER + format_rows((2 * row, 50) for row in range(20)))
+    device.poll()
+    device.time, device.uptime = 38, device.uptime + 1
+    assert add_line(device, 50, 2)
+    assert "the lines before line 22 are ignored" in caplog.text
+
+
+@pytest.mark.parametrize("is_sorted", [False, True])
+def test_row_that_is_dated_ahead_hides_no_later_export(device, is_sorted):
+    rows = [*device.loads.items(), (device.time + 400 * 86_400, 25)]
+    device.path.write_text(HEADER + format_rows(rows))
+    assert device.poll() == [rows[-1][0]]
+    for load in range(20, 35):
+        device.time += INTERVAL
+        rows.append((device.time, load))
+        device.path.unlink()
+        device.path.write_text(HEADER + format_rows(sorted(rows) if is_sorted else rows))
+        assert device.poll() == [device.time]
+
+
+@pytest.mark.parametrize("rotation_count", [1, 2])
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_rotations_between_two_polls_lose_no_row_of_the_rotated_file(
+    device, rotation_count, is_copied
+):
+    for _ in range(3):
+        earlier_count = len(device.loads)
+        for index in range(rotation_count):
+            # The second copy overwrites what the first file had not delivered.
+            for _ in range(0 if is_copied and index < rotation_count - 1 else 15):
+                device.write_row()
+            if is_copied:
+                device.path.with_suffix(".csv.1").write_text(device.path.read_text())
+            else:
+                device.path.rename(device.path.with_suffix(".csv.1"))
+            device.empty_file()
+        assert device.add_rows(2) == list(device.loads)[earlier_count:]
+
+
+@pytest.mark.parametrize("pattern", ["%m/%d/%Y", "%d/%m/%Y"])
+def test_stored_rows_show_which_field_is_the_month(tmp_path, pattern):
+    device = AccessPoint(tmp_path, 40, datetime(2027, 1, 10, tzinfo=UTC).timestamp())
+    device.empty_file()
+    device.options = ReadOptions(gauge_columns=("load",))  # An upgrade has no checkpoint either.
+    device.start_agent()
+    device.time += INTERVAL
+    append_text(device, f"{datetime.fromtimestamp(device.time, UTC):{pattern} %R},25\n")
+    assert device.poll() == [device.time]
+
+
+def test_each_row_of_a_backlog_has_a_line_although_later_rows_remove_it(tmp_path):
+    device = AccessPoint(tmp_path, row_count=20)
+    loads = [10**6] * 8 + [25, 26] * 20  # The cleaner removes an outlying episode after its end.
+    rows = [(device.time + INTERVAL * (row + 1), load) for row, load in enumerate(loads)]
+    append_text(device, format_rows(rows))
+    assert device.poll() == [time for time, _ in rows]

@@ -98,6 +98,85 @@ def test_invalid_line_is_skipped_and_named(tmp_path, line, cause):
     assert cause in message
 
 
+@pytest.mark.parametrize("period", [10, 60])
+@pytest.mark.parametrize("delay", [0, 1])
+def test_increase_of_a_counter_is_dated_by_its_start(tmp_path, period, delay):
+    uptimes = range(delay, 302, period)
+    lines = [format_sample(x, 1_000 + x + 9 * min(max(x - 120, 0), 60)) for x in uptimes]
+    assert max(read_rows(tmp_path, lines, ("load",))[1][-5:], key=lambda row: row[1])[0] == 120
+
+
+def test_row_is_a_mean_over_time(tmp_path):
+    loads = {0: 10, 10: 10, 20: 10, 30: 10, 40: 10} | dict.fromkeys(range(41, 51), 100)
+    lines = [format_sample(uptime, load) for uptime, load in (loads | {60: 10}).items()]
+    assert read_rows(tmp_path, lines)[1] == [(0, 25)]
+
+
+def test_pause_of_a_counter_is_divided_among_its_rows(tmp_path):
+    totals = {x: 1_000 + x for x in range(0, 31, 10)} | {x: 1_600 + x for x in (90, 100, 110, 120)}
+    lines = [format_sample(uptime, total) for uptime, total in totals.items()]
+    assert read_rows(tmp_path, lines, ("load",))[1][-2:] == [(0, 360), (60, 360)]
+
+
+@pytest.mark.parametrize("value", [0, -1, 2**32 - 1])
+@pytest.mark.parametrize("line_count", [1, 100])
+def test_failed_poll_of_a_counter_is_no_traffic(tmp_path, value, line_count):
+    source, _ = read_rows(tmp_path, [], ("load",))
+    lines = [format_sample(20 * x, value if x == 40 else 10**6 + 20 * x) for x in range(61)]
+    for start in range(0, len(lines), line_count):
+        with (tmp_path / "samples.jsonl").open("a") as file:
+            file.writelines(lines[start : start + line_count])
+        source.read_rows()
+    assert source.log._rows["values"][1:, 0].tolist() == [60] * 20
+    assert set(source.pop_loads(np.inf)[:, 1]) == {60}
+
+
+@pytest.mark.parametrize(
+    ("samples", "cause"),
+    [
+        ([(0, 3), (0, 120)], "line 2 is skipped, because it has the uptime_seconds of line 1"),
+        ([(0, 3), (20, 3), (10, 4)], "line 3 is skipped, because its uptime_seconds is before"),
+        ([(0, 3), (10, 3, "b"), (20, 3)], "line 3 is skipped, because its boot_id 'a' has ended"),
+        ([(x // 2 * 10 + x % 2 / 100, x) for x in range(8)], "line 8 follows another after 0.01 s"),
+        ([(0, 2**31 - 9), (60, 2**31 - 1)], "line 2: the counter 'load' is 2147483647"),
+        ([(0, 1), (120, 2), (240, 3)], "line 3: the counter 'load' has samples 120 s apart"),
+    ],
+    ids=["equal_uptime", "earlier", "earlier_boot", "second_series", "saturated", "slow"],
+)
+def test_sample_without_a_usable_value_is_named(tmp_path, samples, cause):
+    lines = [format_sample(*sample) for sample in samples]
+    [message] = read_rows(tmp_path, lines, ("load",))[0].faults.values()
+    assert message.startswith(cause)
+
+
+def test_target_that_is_renamed_later_is_named(tmp_path):
+    source, _ = read_rows(tmp_path, [format_sample(60 * row, 1) for row in range(3)])
+    with (tmp_path / "samples.jsonl").open("a") as file:
+        file.writelines(format_sample(60 * row, 1).replace("Load", "tx") for row in range(3, 6))
+    source.read_rows()
+    assert list(source.faults.values()) == ["line 6: no sample has the target 'load', only tx"]
+
+
+def test_copies_of_samples_are_no_fault(tmp_path):
+    lines = [format_sample(10 * index, index) for index in range(40)]
+    assert not read_rows(tmp_path, [*lines, lines[-1], *lines])[0].faults
+
+
+@pytest.mark.parametrize("columns", [("load",), ("load", "clients")])
+def test_restart_while_the_file_is_read_again_forecasts_no_old_row(tmp_path, columns):
+    path, storage = tmp_path / "samples.jsonl", MemoryStorage()
+    lines = (format_sample(60 * row, row).replace("}}", ', "clients": 3}}') for row in range(2_000))
+    path.write_text("".join(lines))
+    for counter_columns, read_count in [((), 9), (columns[-1:], 1), (columns[-1:], 9)]:
+        log = RowLog(storage, columns, ReadOptions(counter_columns=counter_columns))
+        source = SampledRows(SampleFile(path), Schema(60, columns, counter_columns), log)
+        for _ in range(read_count):
+            source.read_rows()
+        assert log.pending_count == (0 if counter_columns else 2_000)
+        log.pending_count = 0
+        log.commit(60, is_final=True)
+
+
 def test_command_forecasts_each_row_once_across_a_kill_and_a_stop(tmp_path, monkeypatch):
     monkeypatch.setattr(journal, "JOURNAL_PARENT_DIRECTORY", Path("/dev/shm"))
     with LocalCluster.create(tmp_path / "cluster", 1, MANIFEST, EVERY_SECOND) as cluster:

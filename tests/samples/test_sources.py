@@ -198,7 +198,7 @@ class InterfaceDevice(SampleFileDevice):
     def open_source(self):
         self.boot_id_path.write_text(f"boot-{self.boot_number}")
         source = InterfaceSource(["lo"], INTERVAL, self, self.path.parent)
-        read_samples, self.is_sample_due = source.read_samples, False
+        read_samples, self.is_sample_due, self.has_reading = source.read_samples, False, False
         source.read_samples = lambda: read_samples() if self.is_sample_due else []
         return source
 
@@ -219,15 +219,20 @@ class InterfaceDevice(SampleFileDevice):
         elif self.labeled_boot != self.boot_number:
             self.label_offset = self.last_label + INTERVAL
         self.labeled_boot, self.last_label = self.boot_number, self.boot_seconds + self.label_offset
+        # A running agent knows the mean rate of a short pause.
+        if self.boot_seconds - self.sample_uptime == INTERVAL and self.has_reading:
+            self.expected_rows.append((self.last_label - INTERVAL, load))
+        elif INTERVAL < self.boot_seconds - self.sample_uptime < 12 * INTERVAL:
+            self.restart("kill")
         self.expected_rows.append((self.last_label, load))
-        for seconds in range(0, INTERVAL, 60):
-            uptime = self.boot_seconds + seconds + 60
+        for seconds in range(60, INTERVAL + 1, 60):
+            uptime = self.boot_seconds + seconds
             self.byte_count += load * 125_000 * max(uptime - self.sample_uptime, 0)
             self.path.write_text(f"lo: {'0 ' * 8}{self.byte_count}\n")
             self.sample_uptime, self.sample_time = uptime, timestamp + seconds
-            self.is_sample_due = True
+            self.is_sample_due = self.has_reading = True
             self.poll()
-            if is_killed and seconds == 60:
+            if is_killed and seconds == 120:
                 self.restart("kill")
 
     def add_rows(self, row_count):
@@ -289,3 +294,15 @@ def test_long_file_of_samples_is_stale_at_once_only_if_it_is_old(tmp_path, caplo
     device.start_agent()
     assert device.host.get_faults() == (DeviceFault.STALE if age_row_count else 0)
     assert ("fault stale" in caplog.text) == bool(age_row_count)
+
+
+def test_interface_row_is_the_mean_rate_although_the_agent_pauses(tmp_path, monkeypatch):
+    device = InterfaceDevice(tmp_path, monkeypatch)
+    device.add_rows(2)
+    for seconds, load in [(60, 0), (180, 50), (60, 0)]:
+        device.byte_count += load * 125_000 * seconds
+        device.path.write_text(f"lo: {'0 ' * 8}{device.byte_count}\n")
+        device.sample_uptime += seconds
+        device.sample_time += seconds
+        device.poll()
+    assert device.get_loads()[-1] == 30

@@ -24,6 +24,16 @@ def test_reset_near_the_limit_is_not_a_wrap(tmp_path, columns):
     np.testing.assert_array_equal(read_counters(tmp_path / "telemetry.csv", columns), expected)
 
 
+@pytest.mark.xfail(strict=True, reason="A wrap would give exactly the same file")
+def test_reset_of_a_lone_counter_at_the_usual_rate_is_not_a_wrap(tmp_path):
+    totals = np.arange(1, 41) * 300_000_000
+    totals[RESET_ROW:] -= totals[RESET_ROW] - 200_000_000
+    lines = [f"{1_800_000_000 + 300 * row},{x % 2**32}\n" for row, x in enumerate(totals)]
+    (path := tmp_path / "telemetry.csv").write_text("".join(["time,rx\n", *lines]))
+    telemetry = read_telemetry(path, ["rx"], ReadOptions(counter_columns=("rx",)))
+    assert np.isnan(telemetry.get_column("rx")[RESET_ROW])
+
+
 def read_increases(path, times):
     """Read a counter that rises by 1,000 in each row, which is written at `times`."""
     lines = [f"{1_800_000_000 + time},{1_000 * (row + 1)}\n" for row, time in enumerate(times)]

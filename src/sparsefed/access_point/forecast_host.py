@@ -94,12 +94,10 @@ class ForecastHost(Host):
         )
         self._model = agent.model
         agent.head.keep_lattice_deflated()  # Takes 1.4 MB off the smallest tier's peak.
-        self._surge_counter = SurgeCounter(
-            config, false_alarms_per_day, agent.storage, agent.observer
-        )
-        self._impact_counter = ImpactCounter(
-            config, width_control.policy if width_control else None, agent.storage, agent.observer
-        )
+        stores = agent.storage, agent.observer, row_source.log.journal_entries
+        self._surge_counter = SurgeCounter(config, false_alarms_per_day, *stores)
+        policy = width_control.policy if width_control else None
+        self._impact_counter = ImpactCounter(config, policy, *stores)
         self._surge_counts: SurgeCounts | None = None
         self._counted_state: tuple[int, bool] | None = None
         self._threshold_expiry_uptime = math.inf
@@ -194,6 +192,7 @@ class ForecastHost(Host):
 
     def record_coordinator_time(self, unix_time: float) -> None:
         self.source.freshness.record_coordinator_time(unix_time)
+        self._impact_counter.record_coordinator_time(unix_time)
 
     def poll(self) -> None:
         if self._model.is_training:
@@ -271,8 +270,7 @@ class ForecastHost(Host):
         has_backlog = False
         with self._record_errors(DeviceFault.INVALID_FILE, "read the telemetry"):
             # Only a read without input shows that the newest sample has been read.
-            read_rows = self.source.row_source.read_rows
-            has_backlog = read_rows() and read_rows()
+            has_backlog = self.source.read_ahead() and self.source.read_ahead()
         if (control := self._width_control) is not None:
             with self._record_errors(DeviceFault.HOOK, "set the width"):
                 control.set_widening(self._widening_file.get_widening())

@@ -7,13 +7,12 @@ import numpy as np
 
 from sparsefed.device.host import Host
 from sparsefed.protocol.faults import DeviceFault
+from sparsefed.samples.load_clock import MAXIMUM_ZONE_SECONDS
 from sparsefed.samples.sampled_rows import EARLIEST_PLAUSIBLE_TIME
 from sparsefed.telemetry.measurements import Telemetry, format_timestamp
-from sparsefed.units import SECONDS_PER_HOUR
 
 _MINIMUM_TIMEOUT_SECONDS = 1800.0
 _TIMEOUT_ROW_COUNT = 6
-_CLOCK_TOLERANCE_SECONDS = 15 * SECONDS_PER_HOUR  # Covers local times that are read as UTC.
 
 
 @dataclass(frozen=True)
@@ -65,7 +64,7 @@ class FreshnessMonitor:
         if max(uptime - self._arrival_uptime, self._end_time - target_time) > self._timeout_seconds:
             return FreshnessFault(DeviceFault.STALE, message)
         now = self._host.get_wall_time() if self._boot_time is None else self._boot_time + uptime
-        tolerance = _CLOCK_TOLERANCE_SECONDS + self._timeout_seconds
+        tolerance = MAXIMUM_ZONE_SECONDS + self._timeout_seconds
         # The device's own clock may be unset, so it proves only that a row is old.
         latest_time = self._latest_boot_time + uptime + tolerance
         is_ahead = self._boot_time is not None and target_time > latest_time

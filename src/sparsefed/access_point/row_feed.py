@@ -60,9 +60,9 @@ def open_row_source(
     """Return the source that fills the row log in `storage`. `columns` starts with the target."""
     log = RowLog(storage, columns, options)
     if isinstance(telemetry, Path):
-        return CsvRows(telemetry, options, log, host.get_uptime)
+        return CsvRows(telemetry, options, log, host)
     interval = options.interval_seconds or DEFAULT_INTERVAL_SECONDS
-    return SampledRows(telemetry, Schema(interval, columns, options.counter_columns), log)
+    return SampledRows(telemetry, Schema(interval, columns, options.counter_columns), log, host)
 
 
 class RowFeed:
@@ -83,6 +83,10 @@ class RowFeed:
         self.row_source, self._log = row_source, row_source.log
         self.due_times: Doubles = np.empty(0)
         """The timestamps of the rows to forecast before `confirm_forecasts`."""
+        self.due_clock_times: Doubles = np.empty(0)
+        """Their times on the source's clock."""
+        self.has_earlier_run = len(self._log.list_rows()[0]) > 0
+        self._committed_checkpoint = self._log.checkpoint
         self.freshness = FreshnessMonitor(host, row_source.has_past)
         self._options, self._fault_log, self._row_limit = options, fault_log, row_limit
         self._due_count, self._has_input, self._is_outdated = 0, False, True
@@ -111,6 +115,11 @@ class RowFeed:
         """Whether the next `poll` may have due rows without any new input."""
         return bool(self.row_source.interval_seconds and self._log.pending_count) or self._has_input
 
+    @property
+    def has_later_rows(self) -> bool:
+        """Whether pending rows follow the due ones."""
+        return bool(self.row_source.interval_seconds) and self._log.pending_count > self._due_count
+
     def get_telemetry(self) -> Telemetry:
         """Return the same rows until the next `poll`, so that all readers agree on row indices."""
         return self._cleaned.telemetry
@@ -137,11 +146,17 @@ class RowFeed:
             message = f"{self.row_source.name}: {fault.message}; training {effect}"
             self._fault_log.record_fault(fault.kind, effect, message)
 
+    def read_ahead(self) -> bool:
+        """Read without changing the due rows. Return whether there was any input."""
+        has_input = self.row_source.read_rows()
+        self._record_file_faults()
+        return has_input
+
     def confirm_forecasts(self) -> None:
-        if self._due_count:
+        if self._due_count or self._log.checkpoint != self._committed_checkpoint:
             self._log.pending_count -= min(self._due_count, self._log.pending_count)
             self._commit_rows()
-        self._due_count, self.due_times = 0, np.empty(0)
+        self._due_count, self.due_times, self.due_clock_times = 0, np.empty(0), np.empty(0)
 
     def has_ambiguous_file(self) -> bool:
         return FileFault.AMBIGUOUS in self.row_source.faults
@@ -173,6 +188,7 @@ class RowFeed:
 
     def _commit_rows(self, is_final: bool = False) -> None:
         self._log.commit(self.row_source.interval_seconds or DEFAULT_INTERVAL_SECONDS, is_final)
+        self._committed_checkpoint = self._log.checkpoint
 
     def _select_due_rows(self) -> None:
         source, log, interval = self.row_source, self._log, self.row_source.interval_seconds
@@ -182,13 +198,27 @@ class RowFeed:
             self._commit_rows()
         if not interval or not (log.pending_count or (source.has_rows and self._is_outdated)):
             return
+        times = log.list_rows()[0]
+        self._adopt_due_rows(_count_due_rows(times[len(times) - log.pending_count :], interval))
+        if len(self.due_times) > 1:
+            # Later rows can make the cleaner remove a row, which then gets no forecast.
+            telemetry = self.get_telemetry()
+            rows = telemetry.find_nearest_rows(self.due_times).clip(0, telemetry.row_count - 1)
+            if len(removed_times := self.due_times[np.isnan(telemetry.values[rows, 0])]):
+                due_times = times[len(times) - log.pending_count :][: self._due_count]
+                self._adopt_due_rows(int((due_times <= removed_times[0]).sum()))
+
+    def _adopt_due_rows(self, due_count: int) -> None:
+        """Make the oldest `due_count` pending rows due, and the end of the telemetry."""
+        source, log, interval = self.row_source, self._log, self.row_source.interval_seconds
         times, has_target = log.list_rows()
-        start = len(times) - log.pending_count
-        self._due_count = _count_due_rows(times[start:], interval)
-        due = slice(start, start + self._due_count)
+        start, self._due_count = len(times) - log.pending_count, due_count
+        due = slice(start, start + due_count)
         self.due_times = times[due][has_target[due]]
+        self.due_clock_times = source.list_row_times(log.pending_count)[:due_count][has_target[due]]
         if self._is_outdated and source.repeats_last_row and not log.pending_count:
             self.due_times = times[has_target][-1:]
+            self.due_clock_times = source.list_row_times(1) - np.abs(times[-1:] - self.due_times)
         known_times = times[: due.stop] if log.pending_count else log.list_times()
         if len(known_times):
             self._is_outdated = False
@@ -211,7 +241,8 @@ class RowFeed:
             values = column[~np.isnan(column)].astype(np.float64)
             if message := counters.describe_undeclared_counter(name, values, self._options):
                 self._value_faults[FileFault.COUNTER] = message
-        if message := describe_negative_target(rows.columns[0], rows.values[:, 0], self._options):
+        target, is_file = rows.values[:, 0], isinstance(self.row_source, CsvRows)
+        if message := describe_negative_target(rows.columns[0], target, self._options, is_file):
             self._value_faults[FileFault.INVALID_ROWS] = f"the column {message}"
         self._cleaned, self._whole_target = clean_newest_rows(rows, self._row_limit)
         self._fault_log.record_value_faults(self.row_source.name, self._cleaned.faults)

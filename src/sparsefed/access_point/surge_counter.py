@@ -1,7 +1,6 @@
 """Counts the outcomes of a device's surge flags and forecasts by day, for its check-ins."""
 
 import contextlib
-import logging
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -9,9 +8,9 @@ from datetime import datetime
 
 import numpy as np
 
+from sparsefed.access_point.counts_file import CountsFile
 from sparsefed.access_point.forecast_stream import Forecast
 from sparsefed.device.observer import Observer
-from sparsefed.device.state.state_files import load_record, overwrite_record
 from sparsefed.device.state.storage import StateStorage
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.features import Floats, Rows, compute_target_scale
@@ -22,7 +21,6 @@ from sparsefed.forecasting.surge.onsets import (
 )
 from sparsefed.protocol.messages import MAXIMUM_ERROR_PERCENT
 from sparsefed.protocol.surges import REPORT_DAY_COUNT, SurgeCounts, count_level_alarms
-from sparsefed.samples.row_log import SAVE_INTERVAL_SECONDS
 from sparsefed.telemetry.measurements import Telemetry, apply_log_scale, list_origin_rows
 from sparsefed.units import MINUTES_PER_DAY, SECONDS_PER_DAY
 
@@ -33,8 +31,6 @@ _STORED_ORIGIN_COUNT = 64  # The record must fit one block.
 
 Outputs = tuple[bool, tuple[float, ...] | None]
 """A row's flag, and the forecasts of the device and of its regression, if they are known."""
-
-_logger = logging.getLogger(__name__)
 
 
 @dataclass(slots=True)
@@ -70,21 +66,21 @@ class SurgeCounter:
         false_alarms_per_day: float,
         storage: StateStorage | None,
         observer: Observer | None = None,
+        journal_entries: dict[str, bytes] | None = None,
     ) -> None:
         self._config = config
         self._false_alarms_per_day = false_alarms_per_day
         self._pending_outputs: dict[float, Outputs] = {}
         self._days: dict[int, _DayCounts] = {}
-        self._storage, self._unsaved_seconds = storage, 0.0
-        self._observer, self._is_loaded = observer or Observer(), False
+        self._file = CountsFile(_FILE_NAME, _CountsRecord, storage, observer, journal_entries)
+        self._is_loaded = False
         with contextlib.suppress(OSError):  # The runner repeats the call and reports it.
             self.load_counts()
 
     def load_counts(self) -> None:
         """Read the file once, or raise OSError. No forecast is counted or saved before that."""
-        if self._storage and not self._is_loaded:
-            record = load_record(self._storage, _FILE_NAME, _CountsRecord, self._observer)
-            record = record or _CountsRecord(())
+        if not self._is_loaded:
+            record = self._file.load_record() or _CountsRecord(())
             self._days = {counts.day: counts for counts in record.days}
             self._pending_outputs = {x.origin_time: (x.flag, x.forecasts) for x in record.pending}
         self._is_loaded = True
@@ -135,9 +131,8 @@ class SurgeCounter:
                 counts.flagged_onset_count += flag
             else:
                 counts.false_alarm_count += flag
-            self._unsaved_seconds += interval
-        if self._unsaved_seconds >= SAVE_INTERVAL_SECONDS:
-            self.save_counts()
+            self._file.unsaved_seconds += interval
+        self._file.update_record(self._create_record)
 
     def create_counts(
         self, telemetry: Telemetry, predict_scores: Callable[[Rows], Floats | None]
@@ -165,15 +160,13 @@ class SurgeCounter:
         )
 
     def save_counts(self) -> None:
-        self._unsaved_seconds = 0.0
+        if self._days or self._pending_outputs:
+            self._file.save_record(self._create_record())
+
+    def _create_record(self) -> _CountsRecord:
         pairs = list(self._pending_outputs.items())[-_STORED_ORIGIN_COUNT:]
         pending = (_PendingOutputs(time, flag, values or ()) for time, (flag, values) in pairs)
-        record = _CountsRecord(tuple(self._days.values()), tuple(pending))
-        try:
-            if self._storage and (record.days or record.pending):
-                overwrite_record(self._storage, _FILE_NAME, record)
-        except OSError as error:
-            _logger.warning("cannot write the state file %r: %s", _FILE_NAME, error)
+        return _CountsRecord(tuple(self._days.values()), tuple(pending))
 
     def _open_day(self, day: int) -> _DayCounts:
         if day not in self._days:

@@ -10,25 +10,27 @@ a later contradiction is a fault that names the option.
 
 A file that neither continues nor follows the previous one is an export if it starts with several
 lines, or with a copy of a stored row. An export adds only the lines that are dated after the newest
-one. Once it has reached that date, further lines count as appended.
+one. Once it has reached that date, or grows at the pace of its dates, further lines count as
+appended. After a reboot, a file that the boot can have written and that repeats no line is new.
 """
 
 import math
-from collections.abc import Callable
 from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
 
+from sparsefed.device.host import Host
 from sparsefed.errors import InputError
 from sparsefed.samples.averaging import AveragerState, RowAverager, SampleBatch
 from sparsefed.samples.csv_lines import CsvLines, FileFormat
 from sparsefed.samples.line_follower import FileStart, Position
+from sparsefed.samples.load_clock import has_real_pace
 from sparsefed.samples.row_log import Doubles, RowLog, estimate_interval
 from sparsefed.samples.row_source import RowSource
 from sparsefed.samples.sample import DEFAULT_INTERVAL_SECONDS
-from sparsefed.telemetry import chronology, counters, time_grid
+from sparsefed.telemetry import chronology, time_grid
 from sparsefed.telemetry.faults import FileFault
 from sparsefed.telemetry.importer import import_rows
 from sparsefed.telemetry.measurements import convert_to_datetime, format_timestamp
@@ -63,16 +65,18 @@ class _State:
     grid_time: float = 0.0
     """Of the newest row, with `interval_seconds`."""
     averager: AveragerState = AveragerState()  # noqa: RUF009
+    boot_checksum: int = 0
+    """Of the boot with `read_uptime`, or 0 if it is unknown."""
+    read_time: float = 0.0
+    """Of the last line that was read then, also if it was ignored."""
 
 
 class CsvRows(RowSource):
     repeats_last_row = True
 
-    def __init__(
-        self, path: Path, options: ReadOptions, log: RowLog, get_uptime: Callable[[], float]
-    ) -> None:
-        super().__init__(str(path), log, options)
-        self._path, self._options, self._get_uptime = path, options, get_uptime
+    def __init__(self, path: Path, options: ReadOptions, log: RowLog, host: Host) -> None:
+        super().__init__(str(path), log, options, host)
+        self._path, self._options, self._host = path, options, host
         state = self._load_state(_State) or _State(log.columns)
         if state.columns != log.columns:  # The file is read again, for a new model's columns.
             state = _State(log.columns, state.file_format, state.interval_seconds)
@@ -89,8 +93,9 @@ class CsvRows(RowSource):
         self._file_row_count = 1
         # The lines that a logger can have written to a new file before this poll.
         self._start_line_limit = _CONFIRMING_LINE_COUNT
-        self._is_starting, self._is_rebooted = True, get_uptime() < state.read_uptime
-        state.read_uptime = get_uptime()
+        self._is_starting, self._is_rebooted = True, host.get_uptime() < state.read_uptime
+        self._is_rebooted |= state.boot_checksum not in (0, self.clock.state.boot_checksum)
+        state.read_uptime, state.boot_checksum = host.get_uptime(), self.clock.state.boot_checksum
         self._unsettled_rows: Rows | None = None
         self._row_faults: dict[FileFault, str] = {}
         self._may_follow_reboot = bool(state.line_times)
@@ -117,7 +122,8 @@ class CsvRows(RowSource):
     def read_rows(self) -> bool:
         state, has_input = self._state, False
         self._row_faults.pop(FileFault.WRONG_DATES, None)
-        for start, rows in self._lines.read_files(max(state.line_times[-1:], default=-math.inf)):
+        known_time = -math.inf if self._is_rebooted else self._find_known_time()
+        for start, rows in self._lines.read_files(known_time):
             if start:
                 # A file continues `<path>.1` only if that has had the newest line.
                 state.file_start = FileStart.REPLACED if state.is_export else start
@@ -127,7 +133,8 @@ class CsvRows(RowSource):
             if len(rows):
                 has_input, self._row_faults = True, {}
                 (self._add_lines if state.line_times else self._import_lines)(rows)
-                state.read_uptime, self._is_rebooted = self._get_uptime(), False
+                state.read_uptime, self._is_rebooted = self._host.get_uptime(), False
+                state.read_time = float(rows["time"][-1])
                 self._start_line_limit = _CONFIRMING_LINE_COUNT
                 self._file_row_count += len(rows)
                 if self._file_row_count > 1 or state.is_export:
@@ -139,6 +146,8 @@ class CsvRows(RowSource):
             self._update_interval()
             self._check_interval()
             self._store_state(state)
+        if not has_input:
+            self.clock.record_empty_read()
         self.faults = self._row_faults | self._lines.faults
         self.log.recovered_seconds, self._is_starting = 0, False
         return has_input
@@ -187,18 +196,49 @@ class CsvRows(RowSource):
         if self._lines.parser.has_local_times and self._options.time_zone != "UTC":
             self._resolve_repeated_hour(rows["time"], newest_time)
         if state.file_start and rows["time"].min() <= newest_time:
-            state.is_export = self._starts_export(rows, newest_time)
-        elif state.is_export and len(rows) == 1 and not self._has_copy(rows):
-            # A rewrite does not pause for one line, but a logger whose clock was set back does.
-            timeout = min(self.interval_seconds / 2, _STALLED_WRITE_SECONDS)
-            state.is_export = self._get_uptime() - state.read_uptime < timeout
+            state.is_export = is_reversed or self._starts_export(rows, newest_time)
+        elif state.is_export and self._is_appended(rows):
+            state.is_export = False
+            self._row_faults[FileFault.WRONG_DATES] = (
+                f"the lines before line {rows['line_number'][0]} are ignored, because they began a "
+                f"new file with dates before {format_timestamp(newest_time)}, as an export does"
+            )
         if state.is_export or is_reversed:
-            state.is_export = is_reversed or bool(rows["time"][-1] < newest_time)
-            self.has_rows = True
-            rows = rows[rows["time"] > newest_time]
+            known_time, self.has_rows = self._find_known_time(), True
+            state.is_export = is_reversed or bool(rows["time"][-1] < known_time)
+            rows = rows[rows["time"] > known_time]
+            rows = rows[~self._find_stored_future_rows(rows["time"], known_time)]
             rows = rows[np.argsort(rows["time"], kind="stable")]
         if len(rows):
             self._store_rows(rows)
+
+    def _is_appended(self, rows: Rows) -> bool:
+        """Return whether a logger with an earlier clock, and not a rewrite, has written `rows`."""
+        pause_seconds = self._host.get_uptime() - self._state.read_uptime
+        timeout = min(self.interval_seconds / 2, _STALLED_WRITE_SECONDS)
+        # A rewrite does not pause for one line, and is faster than its dates.
+        is_paced = has_real_pace(float(rows["time"][-1]) - self._state.read_time, pause_seconds)
+        is_slow = is_paced or (len(rows) == 1 and pause_seconds >= timeout)
+        return is_slow and not self._has_copy(rows[-_CONFIRMING_LINE_COUNT:])
+
+    def _find_known_time(self) -> float:
+        """Return the date after which the lines of an export are new."""
+        line_times, interval = self._state.line_times, self.interval_seconds
+        present_time = self._host.get_wall_time() + interval
+        if not line_times or line_times[-1] <= present_time + interval:
+            return max(line_times[-1:], default=-math.inf)
+        # The newest line is dated ahead, unless the stored rows reach it through the present.
+        times = self.log.list_rows()[0]
+        if ((times > present_time - interval / 2) & (times <= present_time + interval)).any():
+            return line_times[-1]
+        return max((time for time in line_times if time <= present_time), default=line_times[-1])
+
+    def _find_stored_future_rows(self, times: Doubles, known_time: float) -> NDArray[np.bool_]:
+        """Return which of an export's `times` were dated ahead in an earlier one."""
+        interval, stored_times = self.interval_seconds, self.log.list_rows()[0]
+        start_time = max(self._host.get_wall_time(), known_time) + 2 * interval
+        stored_times = np.append(np.sort(stored_times[stored_times > start_time]), math.inf)
+        return stored_times[stored_times.searchsorted(times - interval / 2)] <= times + interval / 2
 
     def _resolve_repeated_hour(self, times: Doubles, newest_time: float) -> None:
         # An export may end with the newest line, but an appended line must follow it.
@@ -218,24 +258,31 @@ class CsvRows(RowSource):
             return rows["time"][0] in self._state.line_times[-2:-1] and self._has_copy(rows[:1])
         if self._is_rebooted and len(rows) == 1:
             return False  # Each boot can repeat the firmware's date with an idle load.
-        has_copy = self._has_copy(rows[rows["time"] <= newest_time][-_CONFIRMING_LINE_COUNT:])
+        earlier_rows = rows[rows["time"] <= newest_time][-_CONFIRMING_LINE_COUNT:]
+        if self._is_rebooted and self._is_of_this_boot(rows):
+            lines = map(_encode_line, rows[rows["time"] == newest_time])
+            is_copy = (self.log.has_copy(row["time"], row["values"]) for row in earlier_rows)
+            return self._state.newest_line in lines or all(is_copy)
+        has_copy = self._has_copy(earlier_rows)
         if self._state.file_start is FileStart.ROTATED:
             return has_copy and len(rows) > _CONFIRMING_LINE_COUNT
         return has_copy or len(rows) > self._start_line_limit
+
+    def _is_of_this_boot(self, rows: Rows) -> bool:
+        """Return whether the uptime has sufficed to write `rows`, whose clock may have stepped."""
+        gaps = np.diff(rows["time"])
+        return bool(time_grid.compute_median(gaps) * len(gaps) <= self._host.get_uptime())
 
     def _has_copy(self, rows: Rows) -> bool:
         return any(self.log.has_copy(row["time"], row["values"]) for row in rows)
 
     def _drop_repeated_lines(self, rows: Rows) -> Rows:
-        def encode_line(index: int) -> bytes:
-            return np.append(rows["time"][index], rows["values"][index]).astype("<f8").tobytes()
-
         # Only lines with equal times are compared: the smallest tier has no room for a copy.
         is_new = np.ones(len(rows), np.bool_)
         for index in np.flatnonzero(np.diff(rows["time"]) == 0).tolist():
-            is_new[index + 1] = encode_line(index + 1) != encode_line(index)
-        is_new[0] = encode_line(0) != self._state.newest_line
-        self._state.newest_line = encode_line(-1)
+            is_new[index + 1] = _encode_line(rows[index + 1]) != _encode_line(rows[index])
+        is_new[0] = _encode_line(rows[0]) != self._state.newest_line
+        self._state.newest_line = _encode_line(rows[-1])
         return rows if is_new.all() else rows[is_new]
 
     def _store_rows(self, rows: Rows) -> None:
@@ -243,8 +290,8 @@ class CsvRows(RowSource):
             return
         state, times = self._state, rows["time"]
         is_first = not state.line_times
-        is_step = np.diff(times, prepend=state.line_times[-1:] or -math.inf) <= 0
-        if is_step.any():
+        gaps = np.diff(times, prepend=state.line_times[-1:] or math.nan)
+        if (is_step := gaps <= 0).any() and FileFault.WRONG_DATES not in self._row_faults:
             row = rows[is_step.argmax()]
             self._row_faults[FileFault.WRONG_DATES] = (
                 f"line {row['line_number']} is dated {format_timestamp(row['time'])}, which is not "
@@ -256,27 +303,23 @@ class CsvRows(RowSource):
             row_times, starts_row = self._assign_grid_rows(times, is_step)
         line_times = np.append(state.line_times, times)[-_CONFIRMING_LINE_COUNT - 1 :]
         state.line_times = tuple(line_times.tolist())
-        batch = SampleBatch(times, rows["values"], starts_row, is_step)
-        interval = interval or DEFAULT_INTERVAL_SECONDS
-        means = self._averager.add_samples(batch, interval, self._subtract_counters)
+        # A reboot can explain a decrease.
+        batch = SampleBatch(times, rows["values"], is_step, not self._may_follow_reboot, True)
+        interval, gaps[is_step] = interval or DEFAULT_INTERVAL_SECONDS, np.nan
+        values, weights = self._averager.compute_rates(batch, interval)
+        means = self._averager.add_samples(values, weights, starts_row)
+        # A line can be dated by the start of its interval.
+        duration = float(np.fmin(gaps[-1], interval))
+        times = self.clock.date_samples(gaps, times, self._lines.modification_time, duration)
+        self._add_loads(times, values[:, 0], interval)
         replaces_last = not starts_row[0]
         starts_row[0], means = True, means[int(not replaces_last) :]
         if is_first:
             self.log.merge_rows(row_times[starts_row], means, interval)
         else:
             self.log.append_rows(row_times[starts_row], means, interval, replaces_last)
+        self._add_row_times(times[np.append(starts_row[1:], True)], replaces_last)
         self.has_rows, self._may_follow_reboot = True, False
-
-    def _subtract_counters(
-        self, times: Doubles, counter: Doubles, all_counters: Doubles
-    ) -> Doubles:
-        """A decrease is no wrap if a reboot or another counter's reset can explain it."""
-        is_restart = np.full(len(times), self._may_follow_reboot)
-        for column in all_counters.T:
-            is_restart |= counters.find_resets(times, column)
-        increases = counters.compute_increases(times, counter, is_restart)
-        increases[counters.find_shortened_gaps(times, self.interval_seconds or math.inf)] = np.nan
-        return increases
 
     def _assign_grid_rows(
         self, times: Doubles, is_step: NDArray[np.bool_]
@@ -319,3 +362,7 @@ class CsvRows(RowSource):
                 f"the newest lines are {time_grid.compute_median(gaps):g} s apart, but the row "
                 f"interval is {interval:g} s; set interval_seconds if the interval has changed"
             )
+
+
+def _encode_line(row: np.void) -> bytes:
+    return np.append(row["time"], row["values"]).astype("<f8").tobytes()

@@ -42,6 +42,8 @@ class InterfaceSource(SampleSource):
     reset.
     """
 
+    has_rates = True
+
     def __init__(
         self,
         names: Sequence[str],

@@ -33,15 +33,24 @@ class Commit:
 
 
 @dataclass(frozen=True, slots=True)
+class _Entry:
+    name: str
+    data: bytes
+
+
+@dataclass(frozen=True, slots=True)
 class _JournalRecord:
     log_id: bytes
     commit: Commit
+    entries: tuple[_Entry, ...] = ()
 
 
 class Journal:
     """No method raises. Without a journal, a kill has the effect of a power loss."""
 
     def __init__(self, state: StateStorage) -> None:
+        self.entries: dict[str, bytes] = {}
+        """By name, what `write` stores with the commit, and `read` restores."""
         self._storage: StateStorage = MemoryStorage()
         self._directory: Path | None = None
         self._has_failed = False
@@ -56,6 +65,7 @@ class Journal:
             self._check_directory()
             record, _ = read_state(self._storage, _FILE_NAME, _JournalRecord)
             if record and record.log_id == log_id:
+                self.entries.update((entry.name, entry.data) for entry in record.entries)
                 return record.commit
         self.delete()
         return None
@@ -65,7 +75,8 @@ class Journal:
             if self._directory:
                 self._directory.mkdir(0o700, exist_ok=True)
             self._check_directory()
-            write_state(self._storage, _FILE_NAME, _JournalRecord(log_id, commit))
+            entries = tuple(_Entry(*pair) for pair in self.entries.copy().items())
+            write_state(self._storage, _FILE_NAME, _JournalRecord(log_id, commit, entries))
         except OSError as error:
             self.delete()  # An outdated commit would repeat forecasts.
             if not self._has_failed:

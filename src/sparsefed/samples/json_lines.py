@@ -39,7 +39,7 @@ class _JsonLinesSource(SampleSource):
         for number, line in enumerate(batch.lines, batch.first_line_number) if batch else ():
             try:
                 if line.strip():
-                    samples.append(parse_sample(line))
+                    samples.append(parse_sample(line, number))
             except ValueError as error:
                 self.faults.setdefault(FileFault.INVALID_ROWS, f"line {number}: {error}")
         return samples
@@ -63,7 +63,9 @@ class SampleFile(_JsonLinesSource):
         self._follower = LineFollower(self._path, start)
 
     def _read_batch(self) -> LineBatch | None:
-        return next(self._follower.read_batches(), None)
+        batch = next(self._follower.read_batches(), None)
+        self.write_time = self._follower.modification_time
+        return batch
 
 
 class StreamCopy(SampleSource):
@@ -108,7 +110,7 @@ class SampleStream(_JsonLinesSource):
         return LineBatch(self._line_count - len(lines) + 1, lines, None)
 
 
-def parse_sample(line: str) -> Sample:
+def parse_sample(line: str, line_number: int = 0) -> Sample:
     """Raise ValueError, with the field at fault, unless `line` is a sample."""
     try:
         fields = json.loads(line)
@@ -130,6 +132,7 @@ def parse_sample(line: str) -> Sample:
             for name, x in values.items()
             if x is not None and not (isinstance(x, float) and math.isnan(x))
         },
+        line_number,
     )
 
 

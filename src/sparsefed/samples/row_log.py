@@ -81,6 +81,8 @@ class RowLog:
         self.recovered_seconds = 0.0
         """After a power loss, the rest of the period whose rows may have had their forecast."""
         self._storage, self._options, self._journal = storage, options, Journal(storage)
+        self.journal_entries = self._journal.entries
+        """The state that the log's readers keep across a kill. Each commit stores it."""
         self._rows: _StoredRows = np.empty(0, _create_row_type(len(columns)))
         self._log_id, self._counter_seconds = os.urandom(8), 0.0
         # The state on flash: its commit's number, its rows, and those that are still the same.

@@ -3,7 +3,7 @@
 import math
 from abc import ABC, abstractmethod
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from sparsefed.telemetry.faults import FileFaults
 
@@ -21,6 +21,8 @@ class Sample:
     """The wall clock in Unix seconds. It may be unset or step, so it only labels rows."""
     values: Mapping[str, float]
     """By column name in lower snake case. An absent column or NaN is a missing value."""
+    line_number: int = field(default=0, compare=False)
+    """0 if the source has no lines."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -38,12 +40,16 @@ class SampleSource(ABC):
 
     has_past = False
     """Whether it has samples from before the agent's start, so that none at all is a fault."""
+    has_rates = False
+    """Whether a sample's values are the means since the previous sample."""
 
     def __init__(self, name: str) -> None:
         self.name = name
         """What the log calls this source."""
         self.faults: FileFaults = {}
         """What the last read has found."""
+        self.write_time: float | None = None
+        """The modification time of the file with the last read's samples, if there is a file."""
         self.maximum_sleep_seconds = math.inf
         """A source that measures when it is read needs a read within each row."""
 

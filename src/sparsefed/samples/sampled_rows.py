@@ -8,19 +8,31 @@ boot continues after the previous one's last sample.
 Rows start at multiples of the interval. The newest row is open until a sample lies beyond it, or
 until the next sample, at the pace of the last ones, would. It then enters the log, and never
 changes: a further sample of its period counts toward the next row.
+
+A row is a mean over time, so a sample's weight is the time since its predecessor. If the target is
+a rate, the sample belongs to the middle of that time, and after a pause to each row in it.
 """
 
 import math
 import zlib
 from dataclasses import dataclass
+from itertools import compress, pairwise
+from typing import NamedTuple
 
 import numpy as np
 
+from sparsefed.device.host import Host
 from sparsefed.errors import InputError
-from sparsefed.samples.averaging import AveragerState, RowAverager, SampleBatch
+from sparsefed.samples.averaging import (
+    MAXIMUM_GAP_INTERVAL_COUNT,
+    AveragerState,
+    RowAverager,
+    SampleBatch,
+)
 from sparsefed.samples.row_log import Doubles, RowLog
 from sparsefed.samples.row_source import RowSource
 from sparsefed.samples.sample import Sample, SampleSource, Schema
+from sparsefed.samples.sample_checks import SampleChecks
 from sparsefed.telemetry.faults import FileFault
 
 EARLIEST_PLAUSIBLE_TIME = 946_684_800  # The year 2000. An unset clock starts in 1970.
@@ -29,6 +41,9 @@ _STEP_TOLERANCE_SECONDS = 2.0  # Whole-second timestamps differ from the uptime 
 _JITTER_SHARE = 0.02
 _SINGLE_SAMPLE_SHARE = 0.9  # A longer gap means one sample for each row.
 _STORED_BOOT_COUNT = 64
+_MISSING_ROW_COUNT = 3
+_PAUSE_GAP_COUNT = 1.5
+_MAXIMUM_PAUSE_INTERVAL_COUNT = 12  # More equal rows would teach the model a constant load.
 
 
 @dataclass(slots=True)
@@ -43,27 +58,42 @@ class _State:
     is_row_open: bool = False
     position: bytes = b""
     averager: AveragerState = AveragerState()  # noqa: RUF009
+    merge_end_time: float | None = None
+    """While the source is read again, the date of the newest row that was stored before."""
+
+
+class _Piece(NamedTuple):
+    """The part of a sample that belongs to one row."""
+
+    row_time: float
+    starts_row: bool
+    seconds: float
+    share: float = 1.0
+    remaining_seconds: float = 0.0
+    """From its end to the sample."""
 
 
 class SampledRows(RowSource):
-    def __init__(self, source: SampleSource, schema: Schema, log: RowLog) -> None:
+    def __init__(
+        self, source: SampleSource, schema: Schema, log: RowLog, host: Host | None = None
+    ) -> None:
         source.check_columns(schema.columns)
-        super().__init__(source.name, log, (type(source).__name__, schema))
-        state = self._load_state(_State)
+        super().__init__(source.name, log, (type(source).__name__, schema), host or Host())
+        state, (all_times, has_target) = self._load_state(_State), log.list_rows()
+        if state is None and len(all_times) and source.has_past:
+            state = _State(merge_end_time=float(all_times[-1]))
         self._source, self._state = source, state or _State()
         self._averager = RowAverager(log.is_counter, self._state.averager)
+        counter_columns = list(compress(log.columns, log.is_counter))
+        self._checks = SampleChecks(log.columns, counter_columns, schema.interval_seconds)
         self._column_names: set[str] = set()
-        self._has_target = bool(log.list_rows()[1].any())
+        self._has_target = bool(has_target.any())
+        self._missing_row_count = 0  # Finished since the last sample with a value of the target.
         times = log.list_times()
         self._newest_time = float(times[-1]) if len(times) else None
-        self._is_merging = state is None and len(times) > 0 and source.has_past
         self.interval_seconds, self.has_rows = schema.interval_seconds, len(times) > 0
         self.has_past = source.has_past
         source.seek(self._state.position)
-
-    def pop_present_load(self) -> float:
-        load, self._averager.newest_target = self._averager.newest_target, math.nan
-        return load * self.interval_seconds if self.log.is_counter[0] else load
 
     def check_columns(self, columns: tuple[str, ...]) -> None:
         self._source.check_columns(columns)
@@ -74,75 +104,162 @@ class SampledRows(RowSource):
     def read_rows(self) -> bool:
         samples, state = self._source.read_samples(), self._state
         self.faults = dict(self._source.faults)
-        times, interval = [state.row_time or 0.0], self.interval_seconds
         accepted: list[Sample] = []
-        was_open, flags = state.is_row_open, []
+        gaps: list[float] = []
+        pieces: list[list[_Piece]] = []
+        open_row_time = state.row_time if state.is_row_open else None
         for sample in samples:
-            boot_checksum = zlib.crc32(sample.boot_id.encode(errors="backslashreplace"))
-            if is_new_boot := boot_checksum not in state.boot_checksums:
-                state.boot_checksums = (*state.boot_checksums, boot_checksum)[-_STORED_BOOT_COUNT:]
-                if not accepted:  # No sample of this boot had a forecast before the power loss.
-                    self.log.recovered_seconds = 0
-            elif boot_checksum != state.boot_checksums[-1]:
+            if (gap := self._accept_sample(sample)) is None:
                 continue
-            elif sample.uptime_seconds <= state.uptime_seconds:
-                if sample.timestamp > state.uptime_seconds + state.offset_seconds + interval:
-                    message = "uptime_seconds has decreased; boot_id must change at each boot"
-                    self.faults[FileFault.INVALID_ROWS] = message
-                continue
-            if starts_row := self._assign_row(sample, is_new_boot):
-                times.append(state.row_time or 0.0)
+            if math.isnan(gap) and not accepted:
+                # No sample of this boot had a forecast before the power loss.
+                self.log.recovered_seconds = 0
+            elif not (math.isnan(gap) or state.gaps):  # The very first sample had no weight yet.
+                if pieces:
+                    pieces[-1] = [pieces[-1][0]._replace(seconds=gap)]
+                else:
+                    self._averager.scale_weights(gap)
             accepted.append(sample)
-            flags.append((starts_row, is_new_boot))
+            gaps.append(gap)
+            pieces.append(self._assign_rows(sample, gap))
         if accepted:
-            self._column_names = set(accepted[-1].values)
-            values = [[x.values.get(name, math.nan) for name in self.log.columns] for x in accepted]
-            uptimes = np.array([sample.uptime_seconds for sample in accepted])
-            batch = SampleBatch(uptimes, np.array(values, np.float64), *np.array(flags).T)
-            means = self._averager.add_samples(batch, interval, _subtract_counters)
-            finished = slice(int(not was_open), len(times) - state.is_row_open)
-            self._has_target = self._has_target or any(
-                self.log.columns[0] in sample.values for sample in accepted
-            )
-            if times[finished]:
-                self._report_missing_target()
-                append = self.log.merge_rows if self._is_merging else self.log.append_rows
-                append(np.array(times[finished]), means[finished], interval)
-                self.has_rows = True
+            self._add_samples(accepted, np.array(gaps), pieces, open_row_time)
         if samples:
             state.position, state.averager = self._source.get_position(), self._averager.get_state()
             self._store_state(state)
         else:
-            self.log.recovered_seconds, self._is_merging = 0, False
+            self.log.recovered_seconds, state.merge_end_time = 0, None
+            self.clock.record_empty_read()
         return bool(samples)
 
-    def _report_missing_target(self) -> None:
-        """A source that has never had the target probably has another name for it."""
-        if not self._has_target and self._column_names:
-            names = ", ".join(sorted(self._column_names))
-            message = f"no sample has the target {self.log.columns[0]!r}, only {names:.200}"
+    def _accept_sample(self, sample: Sample) -> float | None:
+        """Return the seconds since the previous sample, NaN in a new boot, or None to skip it."""
+        state, gap = self._state, sample.uptime_seconds - self._state.uptime_seconds
+        boot_checksum = zlib.crc32(sample.boot_id.encode(errors="backslashreplace"))
+        if boot_checksum not in state.boot_checksums:
+            state.boot_checksums = (*state.boot_checksums, boot_checksum)[-_STORED_BOOT_COUNT:]
+            gap = math.nan
+        elif boot_checksum != state.boot_checksums[-1]:
+            self._report_fault(self._checks.check_skipped_sample(sample))
+            return None
+        elif gap <= 0:
+            last_time = state.uptime_seconds + state.offset_seconds
+            if sample.timestamp > last_time + self.interval_seconds:
+                self._report_fault(
+                    f"line {sample.line_number} is skipped, because its uptime_seconds has "
+                    "decreased; boot_id must change at each boot"
+                )
+            self._report_fault(self._checks.check_skipped_sample(sample))
+            return None
+        self._report_fault(self._checks.check_accepted_sample(sample))
+        return gap
+
+    def _add_samples(
+        self,
+        samples: list[Sample],
+        gaps: Doubles,
+        sample_pieces: list[list[_Piece]],
+        open_row_time: float | None,
+    ) -> None:
+        state, log, interval = self._state, self.log, self.interval_seconds
+        self._column_names = set(samples[-1].values)
+        self._has_target = self._has_target or any(log.columns[0] in x.values for x in samples)
+        values = np.array([[x.values.get(name, math.nan) for name in log.columns] for x in samples])
+        uptimes, timestamps = np.array([(x.uptime_seconds, x.timestamp) for x in samples], "f8").T
+        batch = SampleBatch(uptimes, values.astype(np.float64), np.isnan(gaps))
+        values, weights = self._averager.compute_rates(batch, interval)
+        previous_time = self.clock.state.sample_time
+        times = self.clock.date_samples(gaps, timestamps, self._source.write_time)
+        self._add_loads(times, values[:, 0], interval)
+
+        indices = np.array([index for index, pieces in enumerate(sample_pieces) for _ in pieces])
+        table = np.array([piece for pieces in sample_pieces for piece in pieces])
+        row_dates, starts_row, seconds, shares, remaining_seconds = table.T
+        weights = np.where(log.is_counter, weights[indices] * shares[:, None], seconds[:, None])
+        means = self._averager.add_samples(values[indices], weights, starts_row > 0)
+        row_dates = np.append(open_row_time or 0.0, row_dates[starts_row > 0])
+        row_times = np.append(previous_time, times[indices] - remaining_seconds)
+        row_times = row_times[np.append(starts_row > 0, True)]
+        finished = slice(int(open_row_time is None), len(row_dates) - state.is_row_open)
+        self._missing_row_count += len(row_dates[finished])
+        if not np.isnan(batch.values[:, 0]).all():
+            self._missing_row_count = 0
+        if len(row_dates[finished]):
+            self._report_missing_target(samples[-1])
+            self._store_rows(row_dates[finished], means[finished])
+            self._add_row_times(row_times[finished])
+
+    def _store_rows(self, dates: Doubles, means: Doubles) -> None:
+        log, end_time, self.has_rows = self.log, self._state.merge_end_time, True
+        if end_time is None:
+            log.append_rows(dates, means, self.interval_seconds)
+        else:  # A row whose columns are all retired is stored again, but has had its forecast.
+            earlier_count = log.pending_count
+            log.merge_rows(dates, means, self.interval_seconds)
+            log.pending_count = earlier_count + min(
+                log.pending_count, int((dates > end_time).sum())
+            )
+
+    def _report_fault(self, message: str | None) -> None:
+        if message:
             self.faults.setdefault(FileFault.INVALID_ROWS, message)
 
-    def _assign_row(self, sample: Sample, is_new_boot: bool) -> bool:
-        """Make the row of `sample` the newest one. Return whether `sample` starts it."""
+    def _report_missing_target(self, sample: Sample) -> None:
+        """The source probably has another name for the target, or cannot measure it."""
+        if self._missing_row_count >= (_MISSING_ROW_COUNT if self._has_target else 1):
+            names = ", ".join(
+                sorted(x for x, value in sample.values.items() if math.isfinite(value))
+            )
+            prefix = f"line {sample.line_number}: " if sample.line_number else ""
+            self._report_fault(
+                f"{prefix}no sample has the target {self.log.columns[0]!r}, "
+                f"only {names or 'missing values':.200}"
+            )
+
+    def _assign_rows(self, sample: Sample, gap: float) -> list[_Piece]:
+        """Make the last row of `sample` the newest one. `gap` is from `_accept_sample`."""
         state, interval = self._state, self.interval_seconds
-        if not is_new_boot:
-            state.gaps = (*state.gaps, sample.uptime_seconds - state.uptime_seconds)[-2:]
-        step_seconds = self._update_offset(sample, is_new_boot)
-        gap = min(state.gaps, default=0.0)
-        if gap > _SINGLE_SAMPLE_SHARE * interval:
-            gap = interval
-        time = sample.uptime_seconds + state.offset_seconds + max(_JITTER_SHARE * gap, 1e-3)
-        row_time, previous_time = time // interval * interval, state.row_time
-        starts_row = True
-        if step_seconds <= -interval / 2:
+        if not math.isnan(gap):
+            state.gaps = (*state.gaps, gap)[-2:]
+        step_seconds = self._update_offset(sample, math.isnan(gap))
+        if is_set_back := step_seconds <= -interval / 2:
             message = f"the clock was set back by {-step_seconds:g} s; later rows have its dates"
             self.faults[FileFault.WRONG_DATES] = message
-        elif previous_time is not None:
+        period = min(state.gaps, default=0.0)
+        if period > _SINGLE_SAMPLE_SHARE * interval:
+            period = interval
+        time = sample.uptime_seconds + state.offset_seconds + max(_JITTER_SHARE * period, 1e-3)
+        if not (self._source.has_rates or self.log.is_counter[0]):
+            row_time, starts_row = self._assign_row(time, time + period, is_set_back)
+            # The time before its row says nothing about a gauge.
+            seconds = float(np.fmin(gap, max(time - row_time, period))) if period else 1.0
+            return [_Piece(row_time, starts_row, gap if not starts_row and gap > 0 else seconds)]
+        maximum_gap = interval * (
+            _MAXIMUM_PAUSE_INTERVAL_COUNT if self._source.has_rates else MAXIMUM_GAP_INTERVAL_COUNT
+        )
+        if not gap < maximum_gap or math.isnan(sample.values.get(self.log.columns[0], math.nan)):
+            gap = max(period, 4e-3)
+        if gap <= _PAUSE_GAP_COUNT * period or not period:
+            return [_Piece(*self._assign_row(time - gap / 2, time + period / 2, is_set_back), gap)]
+        end = sample.uptime_seconds + state.offset_seconds
+        first_bound = ((end - gap) // interval + 1) * interval
+        bounds = [end - gap, *np.arange(first_bound, end, interval).tolist(), end]
+        pieces: list[_Piece] = []
+        for start, stop in pairwise(bounds):
+            next_time = stop if stop < end else time + period / 2
+            row = self._assign_row((start + stop) / 2, next_time, is_set_back and not pieces)
+            pieces.append(_Piece(*row, stop - start, (stop - start) / gap, end - stop))
+        return pieces
+
+    def _assign_row(self, time: float, next_time: float, is_set_back: bool) -> tuple[float, bool]:
+        """Make the row of `time` the newest one. Return its date, and whether it starts here."""
+        state, interval = self._state, self.interval_seconds
+        row_time, previous_time, starts_row = time // interval * interval, state.row_time, True
+        if previous_time is not None and not is_set_back:
             row_time = max(row_time, previous_time + interval * (not state.is_row_open))
             starts_row = row_time != previous_time
-        state.row_time, state.is_row_open = row_time, time + gap < row_time + interval
-        return starts_row
+        state.row_time, state.is_row_open = row_time, next_time < row_time + interval
+        return row_time, starts_row
 
     def _update_offset(self, sample: Sample, is_new_boot: bool) -> float:
         """Return the seconds by which the clock of the rows steps, at least."""
@@ -160,9 +277,3 @@ class SampledRows(RowSource):
             step_seconds, state.offset_seconds = offset - state.offset_seconds, offset
         state.uptime_seconds = sample.uptime_seconds
         return step_seconds
-
-
-def _subtract_counters(_times: Doubles, counter: Doubles, _all_counters: Doubles) -> Doubles:
-    """Every decrease is a reset, so no row has the false rate of a wrap."""
-    increases = np.diff(counter)
-    return np.where(increases >= 0, increases, np.nan)

@@ -8,6 +8,8 @@ from numpy.typing import NDArray
 from sparsefed.telemetry.read_options import ReadOptions
 from sparsefed.telemetry.tables import is_listed
 
+INTEGER_LIMITS = (-(2.0**31), *(2.0**width - 1 for width in (31, 32, 63, 64)))
+
 _COUNTER_NAME = re.compile(
     r"bytes|octets|packets|total|counter|cumulative|(?:^|_)(?:rx|tx|in|out|sent|received)$"
 )
@@ -21,7 +23,6 @@ _GAP_DEVIATION_FACTOR = 6
 _MAXIMUM_WRAP_FACTOR = 1.25
 _MAXIMUM_START_FACTOR = 10
 _MAXIMUM_ERROR_CODE_COUNT = 2
-_LIMITS = (-(2.0**31), *(2.0**width - 1 for width in (31, 32, 63, 64)))
 _NEIGHBOR_COUNT = 6  # On each side.
 
 _Floats = NDArray[np.float64]
@@ -87,7 +88,7 @@ def compute_increases(
     the neighboring samples. In doubt it is a reset: a missing value is better than a false one.
     No wrap ends at a sample with `is_restart`, where another counter was reset.
     """
-    is_failed = np.equal.outer(_LIMITS, counter).any(axis=0)
+    is_failed = np.equal.outer(INTEGER_LIMITS, counter).any(axis=0)
     counter = counter % 2**32 if _is_signed(counter) else counter
     increases, seconds = np.diff(counter), np.diff(times)
     rows = np.flatnonzero(increases < 0)
@@ -106,7 +107,7 @@ def compute_increases(
     increases[rows] = np.where(has_wrapped, wrapped, np.nan)
     increases[_find_false_increases(counter, np.isnan(increases))] = np.nan
     # Near a wrap, a failed poll looks like traffic. But no counter stops exactly on its limit.
-    is_failed |= np.equal.outer(_LIMITS, counter).any(axis=0)
+    is_failed |= np.equal.outer(INTEGER_LIMITS, counter).any(axis=0)
     runs = np.cumsum(np.diff(counter, prepend=counter[:1]) != 0)
     reach = _MAXIMUM_WRAP_FACTOR * highest_rates * seconds[rows]
     is_near_wrap = wrapped <= reach * (np.bincount(runs)[runs[rows + 1]] + 1)

@@ -77,14 +77,15 @@ def order_oldest_first(rows: Rows) -> Rows:
 
 
 def describe_negative_target(
-    name: str, values: NDArray[np.floating], options: ReadOptions
+    name: str, values: NDArray[np.floating], options: ReadOptions, can_negate: bool = True
 ) -> str | None:
     """Return a message if the column `name` is never positive, unless it is a declared gauge."""
     if not (values < 0).any() or (values > 0).any() or is_listed(name, options.gauge_columns):
         return None
+    advice = "list it in negated_columns" if can_negate else "write it without its sign"
     return (
-        f"{name} is never positive, so as a target it has no surges; list it in negated_columns "
-        "if it is a load, or else in gauge_columns"
+        f"{name} is never positive, so as a target it has no surges; {advice} if it is a load, or "
+        "else list it in gauge_columns"
     )
 
 

@@ -1,11 +1,21 @@
-"""Connects the width decision to the agent's rows, its forecasts and the hook."""
+"""Connects the width decision to the agent's rows, its forecasts and the hook.
+
+Theory of operation. The decision runs on the source's `LoadClock`. It gets each load and each row
+with the time of its measurement. A row's line has the width at that time, and the link has the
+present width. The source's checkpoint carries the decision across a restart.
+"""
 
 import math
+import weakref
+import zlib
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 
 from sparsefed.access_point.forecast_stream import Forecast
 from sparsefed.access_point.row_feed import RowFeed
 from sparsefed.access_point.width.decision import (
+    START_TIMEOUT_SECONDS,
+    DecisionState,
     Width,
     WidthDecision,
     WidthPolicy,
@@ -14,12 +24,22 @@ from sparsefed.access_point.width.decision import (
 )
 from sparsefed.access_point.width.hook import HookRunner
 from sparsefed.access_point.width.replay import record_warnings
-from sparsefed.device.host import Host
+from sparsefed.forecasting.cleaning.runs import OVERFLOW_RATIO
+from sparsefed.protocol.binary import decode_record, encode_record
 from sparsefed.protocol.widening import Widening
-from sparsefed.telemetry.measurements import Telemetry, format_timestamp
+from sparsefed.samples.load_clock import UNKNOWN_TIME
+from sparsefed.samples.row_source import RowSource
+from sparsefed.telemetry.counters import INTEGER_LIMITS
+from sparsefed.telemetry.measurements import format_timestamp
 
-_MAXIMUM_BACKLOG_SECONDS = 5.0
-_MAXIMUM_AGE_SECONDS = 1_200.0
+_SHORT_BACKLOG_SECONDS = 5.0
+_MAXIMUM_BACKLOG_SECONDS = 600.0
+
+
+@dataclass(frozen=True, slots=True)
+class _StoredDecision:
+    policy_checksum: int
+    state: DecisionState
 
 
 class WidthControl:
@@ -29,9 +49,14 @@ class WidthControl:
         self, policy: WidthPolicy, hook: HookRunner | None, get_uptime: Callable[[], float]
     ) -> None:
         self.policy, self._hook, self._get_uptime = policy, hook, get_uptime
-        self._decision = WidthDecision(policy, get_uptime())
-        self._last_origin, self._is_starting = "", True
-        self._is_replaying = False  # Whether the backlog is of old rows from before the start.
+        self._policy_checksum = zlib.crc32(ascii(policy).encode())
+        self._start_uptime = get_uptime()
+        self._decision = WidthDecision(policy, self._start_uptime)
+        self._source: weakref.ref[RowSource] | None = None
+        self._clock_offset = 0.0  # From the uptime to the clock of that source.
+        self._row_time = UNKNOWN_TIME  # Of the newest row with a forecast.
+        self._is_live = self._has_earlier_width = False
+        self._link_width: Width | None = None
         self._current_uptime: float | None = None  # Of the last poll without a backlog.
 
     def set_widening(self, widening: Widening) -> None:
@@ -40,13 +65,13 @@ class WidthControl:
     def record_rows(
         self, feed: RowFeed, forecasts: Sequence[Forecast], horizon_steps: int
     ) -> list[Width]:
-        """Record the due rows of `feed` and its present load. Return the width for each forecast.
+        """Record the due rows of `feed` and its loads. Return the width for each forecast.
 
         A due row without a forecast still counts with its load.
         """
-        uptime, telemetry = self._get_uptime(), feed.get_telemetry()
-        interval, capacity = feed.row_source.interval_seconds, self.policy.capacity
-        target = feed.get_whole_target()
+        self._follow_clock(feed)
+        source, telemetry, target = feed.row_source, feed.get_telemetry(), feed.get_whole_target()
+        interval, capacity = source.interval_seconds, self.policy.capacity
         threshold = compute_probability_threshold(target, capacity) if forecasts else 1.0
         warned_origins = {
             each.origin_timestamp
@@ -57,33 +82,33 @@ class WidthControl:
         }
         widths = {}
         rows = telemetry.find_nearest_rows(feed.due_times) if len(feed.due_times) else ()
-        for time, row in zip(feed.due_times, rows, strict=True):
-            origin = format_timestamp(time)
+        clock_times = feed.due_clock_times.tolist()
+        for date, time, row in zip(feed.due_times, clock_times, rows, strict=True):
+            origin, self._row_time = format_timestamp(date), time
             load = float(telemetry.values[row, 0]) if 0 <= row < telemetry.row_count else math.nan
-            if origin != self._last_origin:  # A row of a file can be forecast after each line.
-                self._last_origin = origin
-                self._decision.record_new_row(uptime, interval)
-            self._decision.record_load(uptime, load, interval)
+            # The row's last sample is newer than its mean.
+            self._record_loads(source, math.nextafter(time, -math.inf))
+            if source.log.pending_count:
+                self._decision.record_load(time, load, interval)
+            self._record_loads(source, time)
             loads = target[: max(len(target) - telemetry.row_count + row + 1, 0)]
             warned_steps = horizon_steps if origin in warned_origins else None
-            record_warnings(self._decision, uptime, interval, loads, capacity, warned_steps)
-            widths[origin] = self._decision.get_width(uptime)
-        is_past = self._is_starting and feed.has_backlog and feed.row_source.has_past
-        self._is_replaying = is_past and _has_old_rows(telemetry)
-        if not feed.has_backlog:  # The newest sample follows every finished row.
-            self.record_present_load(feed)
-            # The rows that a source has at the start can be of any age.
-            if self._is_starting and self._last_origin and _has_old_rows(telemetry):
-                self._decision.expire_load(uptime)
-            self._is_starting = False
-        width = self._decision.get_width(uptime) or self.policy.default_width
+            record_warnings(self._decision, time, interval, loads, capacity, warned_steps)
+            if source.log.pending_count:  # A repeated line has the present width.
+                widths[origin] = self._decision.get_width(time)
+        if warned_origins and not len(rows):  # A new version has forecast the last row again.
+            self._decision.record_expected_congestion(self._row_time, interval, horizon_steps)
+        if not feed.has_later_rows:
+            self._record_loads(source, math.inf)
+        self._store_decision(source)
+        width = self._decision.get_width(source.clock.get_time()) or self.policy.default_width
         return [widths.get(each.origin_timestamp) or width for each in forecasts]
 
     def record_present_load(self, feed: RowFeed) -> None:
-        """The sampler's thread also calls this, before the finished rows have their forecasts."""
-        source = feed.row_source
-        load = source.pop_present_load()
-        self._decision.record_load(self._get_uptime(), load, source.interval_seconds)
+        """The sampler's thread calls this, before the finished rows have their forecasts."""
+        self._follow_clock(feed)
+        self._record_loads(feed.row_source, math.inf)
+        self._store_decision(feed.row_source)
 
     def poll_hook(self, has_backlog: bool) -> str | None:
         """Move the link toward the decided width. Return the hook's error, if it has one."""
@@ -92,13 +117,11 @@ class WidthControl:
             self._current_uptime = uptime
         if self._hook is None:
             return None
-        # The widths of past rows must not reach the link, unless the backlog never ends.
-        is_current = not has_backlog or uptime > self._current_uptime + _MAXIMUM_BACKLOG_SECONDS
-        width = (
-            self.policy.default_width if self._is_replaying else self._decision.get_width(uptime)
-        )
-        if is_current and width:
-            self._hook.poll(width)
+        backlog_seconds = uptime - self._current_uptime if has_backlog else None
+        self._link_width = self._select_width(uptime, backlog_seconds) or self._link_width
+        if self._link_width:
+            self._has_earlier_width = True
+            self._hook.poll(self._link_width)
         return self._hook.error
 
     def close(self) -> str | None:
@@ -109,7 +132,46 @@ class WidthControl:
         self._hook.close(self.policy.default_width)
         return self._hook.error
 
+    def _select_width(self, uptime: float, backlog_seconds: float | None) -> Width | None:
+        """Return None to leave the link as it is, while newer loads are expected."""
+        decision, time = self._decision, uptime + self._clock_offset
+        if decision.widening == "off":
+            return self.policy.default_width
+        has_present_load = time < decision.state.default_time
+        if backlog_seconds is None:
+            is_starting = uptime < self._start_uptime + START_TIMEOUT_SECONDS
+            return None if is_starting and not has_present_load else decision.get_width(time)
+        if backlog_seconds <= _SHORT_BACKLOG_SECONDS:
+            return None
+        if has_present_load and self._is_live:  # The input never pauses.
+            return decision.get_width(time)
+        is_kept = self._has_earlier_width and backlog_seconds < _MAXIMUM_BACKLOG_SECONDS
+        return None if is_kept else self.policy.default_width
 
-def _has_old_rows(telemetry: Telemetry) -> bool:
-    maximum_age = _MAXIMUM_AGE_SECONDS + 2 * telemetry.interval_seconds
-    return Host().get_wall_time() - telemetry.end_time > maximum_age
+    def _follow_clock(self, feed: RowFeed) -> None:
+        source = feed.row_source
+        offset = source.clock.get_time() - self._get_uptime()
+        if self._source is None or self._source() is not source:
+            self._decision.state.shift_times(offset - self._clock_offset)
+            self._source, self._row_time = weakref.ref(source), UNKNOWN_TIME
+            self._has_earlier_width |= feed.has_earlier_run
+            if source.decision_state:
+                stored = decode_record(_StoredDecision, source.decision_state)
+                if stored.policy_checksum == self._policy_checksum:
+                    self._decision.state = stored.state
+        self._clock_offset, self._is_live = offset, source.clock.state.is_live
+
+    def _record_loads(self, source: RowSource, end_time: float) -> None:
+        """An error code is no load. The first line of a file waits for the interval."""
+        if not (interval := source.interval_seconds):
+            return
+        for time, load in source.pop_loads(end_time).tolist():
+            is_limit = any(math.isclose(load, limit, abs_tol=1) for limit in INTEGER_LIMITS)
+            if not is_limit and load < OVERFLOW_RATIO * self.policy.capacity:
+                self._decision.record_load(time, load, interval)
+
+    def _store_decision(self, source: RowSource) -> None:
+        if self._decision.state.load_time is not None:
+            state = encode_record(_StoredDecision(self._policy_checksum, self._decision.state))
+            if state != source.decision_state:
+                source.store_decision_state(state)

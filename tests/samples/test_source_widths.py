@@ -1,0 +1,163 @@
+"""Each source gives the width of `docs/width.md` through backlogs, stalls, restarts and steps."""
+
+from dataclasses import replace
+
+import pytest
+from hypothesis import HealthCheck, example, given, settings
+from hypothesis import strategies as st
+
+from sparsefed.samples import load_clock
+from tests.support.access_point import INTERVAL, START_TIME
+from tests.support.width_devices import (
+    HIGH_LOAD,
+    LOW_LOAD,
+    AveragingDevice,
+    CsvDevice,
+    InterfaceDevice,
+    SampleFileDevice,
+    SampleStreamDevice,
+)
+
+HIGH, LOW = HIGH_LOAD, LOW_LOAD
+LOADS = st.lists(st.sampled_from([LOW, HIGH]), min_size=1, max_size=4)
+BACKLOGS = st.one_of(LOADS, LOADS.map(lambda loads: [HIGH, *[LOW] * 8, *loads]))
+EVENTS = st.one_of(
+    st.tuples(st.just("add_rows"), LOADS),
+    st.tuples(st.just("skip_rows"), st.sampled_from([1, 4])),
+    st.tuples(st.just("stall_collector"), BACKLOGS, st.sampled_from([0, 1, 4])),
+    st.tuples(st.just("pause_agent"), BACKLOGS),
+    st.tuples(st.just("restart_agent"), st.booleans(), st.one_of(st.just([]), BACKLOGS)),
+    st.tuples(st.just("step_clock"), st.sampled_from([-9_000, -12, 3, 400])),
+    st.tuples(st.just("reboot"), st.booleans()),
+)
+FILE_DEVICES = [CsvDevice, SampleFileDevice]
+
+
+@pytest.mark.parametrize(
+    "device_type", [*FILE_DEVICES, AveragingDevice, SampleStreamDevice, InterfaceDevice]
+)
+@settings(max_examples=10, deadline=None, derandomize=True, suppress_health_check=list(HealthCheck))
+@given(events=st.lists(EVENTS, min_size=3, max_size=7), default=st.sampled_from(["narrow", "wide"]))
+@example(events=[("stall_collector", [HIGH, *[LOW] * 8], 0)], default="narrow")
+@example(events=[("stall_collector", [HIGH], 4)], default="narrow")
+@example(events=[("add_rows", [HIGH, LOW]), ("restart_agent", True, [])], default="narrow")
+@example(events=[("add_rows", [HIGH]), ("step_clock", 400), ("add_rows", [LOW])], default="narrow")
+@example(events=[("add_rows", [HIGH]), ("reboot", False)], default="narrow")
+def test_link_has_the_width_of_the_model(
+    tmp_path_factory, monkeypatch, device_type, events, default
+):
+    InterfaceDevice.patch_paths(monkeypatch, directory := tmp_path_factory.mktemp("device"))
+    device = device_type(directory, default)
+    device.start_first_agent()
+    for name, *arguments in [("add_rows", [LOW] * 3), *events, ("add_rows", [LOW] * 3)]:
+        getattr(device, name)(*arguments)
+    assert device.list_lines()[-1]["width"] == device.widths[-1]
+
+
+@pytest.mark.parametrize("device_type", FILE_DEVICES)
+@pytest.mark.parametrize("date_error", [-START_TIME, -400 * 86_400, -5 * 3_600, 9 * 3_600])
+def test_collector_with_another_clock_has_the_same_widths(tmp_path, device_type, date_error):
+    device = device_type(tmp_path, "narrow", date_error)
+    device.start_first_agent()
+    device.add_rows([LOW, LOW, LOW, HIGH, LOW])
+    device.restart_agent(True, [])
+    device.add_rows([LOW] * 3)
+    device.stall_collector([HIGH, *[LOW] * 4], 0)
+    device.stall_collector([HIGH], 4)
+
+
+@pytest.mark.parametrize("device_type", [*FILE_DEVICES, SampleStreamDevice])
+@pytest.mark.parametrize("age_row_count", [0, 4, 6_000])
+@pytest.mark.parametrize("is_running", [False, True])
+def test_first_samples_are_as_old_as_their_dates(tmp_path, device_type, age_row_count, is_running):
+    device = device_type(tmp_path)
+    if is_running:
+        device.start_first_agent()
+    device.add_rows([LOW] * 15 + [HIGH, LOW], is_written=False, is_polled=False)
+    device.advance_time(age_row_count * INTERVAL)
+    device.flush_buffer()
+    if not is_running:
+        device.start_agent()
+    assert ("wide" in device.run_agent()) == (age_row_count == 0)
+
+
+def test_backlog_has_the_lines_of_live_rows(tmp_path_factory):
+    def list_widths(event, *arguments):
+        device = SampleFileDevice(tmp_path_factory.mktemp("device"))
+        device.start_first_agent()
+        getattr(device, event)([LOW, HIGH, *[LOW] * 5, HIGH, HIGH, *[LOW] * 4], *arguments)
+        return [line["width"] for line in device.list_lines()]
+
+    assert (
+        list_widths("add_rows") == list_widths("pause_agent") == list_widths("stall_collector", 4)
+    )
+
+
+def test_row_that_was_open_before_a_reboot_is_not_present(tmp_path, monkeypatch):
+    """The uptime of the second boot is the higher one, and its clock is unset."""
+    monkeypatch.setattr(load_clock, "_BOOT_ID_PATH", boot_id_path := tmp_path / "boot_id")
+    boot_id_path.write_text("first")
+    device = AveragingDevice(tmp_path)
+    device.start_first_agent()
+    device.add_rows([LOW, HIGH])
+    device.measure_load(HIGH)
+    device.flush_buffer()
+    device.check_width()
+    device.host.save_state()
+    boot_id_path.write_text("second")
+    device.boot_number, device.clock_error = 1, -device.time
+    device.start_first_agent()
+    device.add_rows([LOW])
+
+
+def test_long_backlog_after_a_restart_leaves_the_link_as_it_is(tmp_path):
+    device = SampleFileDevice(tmp_path)
+    device.start_first_agent()
+    device.add_rows([LOW, HIGH])
+    device.add_rows([HIGH] * 200, is_polled=False)
+    device.start_agent()
+    earlier_widths = list(device.widths)
+    while device.host.source.has_backlog:
+        device.host.write_forecasts()
+        device.advance_time(10)
+    assert device.widths == earlier_widths == ["narrow", "wide"]
+
+
+def test_restart_with_another_capacity_decides_by_the_newest_load(tmp_path):
+    device = SampleFileDevice(tmp_path)
+    device.start_first_agent()
+    device.add_rows([LOW, HIGH])
+    for capacity, expected in [(1_000, "narrow"), (50, "wide")]:
+        device.policy = replace(device.policy, capacity=capacity)
+        device.start_agent()
+        assert device.run_agent() == {expected}
+
+
+@pytest.mark.parametrize("device_type", FILE_DEVICES)
+def test_error_code_is_no_load(tmp_path, device_type):
+    device = device_type(tmp_path)
+    device.start_first_agent()
+    device.add_rows([LOW] * 4)
+    device.measure_load(2**32 - 1)
+    device.flush_buffer()
+    assert device.run_agent() == {"narrow"}
+
+
+def test_warning_of_a_new_version_widens_the_link(tmp_path, monkeypatch):
+    device = SampleFileDevice(tmp_path)
+    device.widening = "forecast"
+    device.start_first_agent()
+    device.add_rows([LOW] * 4)
+    [forecast] = device.host.stream.poll(device.host.source.get_telemetry().timestamps[-1:])
+    monkeypatch.setattr(device.host.stream, "poll", lambda _: [replace(forecast, forecast=HIGH)])
+    assert device.run_agent() == {"wide"}
+
+
+def test_overload_that_the_cleaner_clips_in_a_backlog_is_wide(tmp_path):
+    device = SampleFileDevice(tmp_path)
+    device.start_first_agent()
+    for load in [0.1] * 30 + [150] * 2 + [0.1] * 28:
+        device.measure_load(load)
+    device.flush_buffer()
+    device.run_agent()
+    assert [line["width"] for line in device.list_lines()[29:32]] == ["narrow", "wide", "wide"]
