@@ -12,6 +12,7 @@ from sparsefed.budget.pace import Pace
 from sparsefed.budget.planner import check_cohort_size, create_plan
 from sparsefed.budget.progress import Progress
 from sparsefed.budget.settings import Settings
+from sparsefed.coordinator.devices.restrictions import select_fleet_values
 from sparsefed.coordinator.fleet.records import Clock, Window
 from sparsefed.coordinator.models.head_transitions import request_rollback
 from sparsefed.coordinator.models.records import Head, Rollback
@@ -24,6 +25,7 @@ from sparsefed.coordinator.state.model_shares import (
     check_other_models,
 )
 from sparsefed.coordinator.state.records import Control
+from sparsefed.coordinator.state.restriction_log import record_settings
 from sparsefed.coordinator.state.transactions import Transaction
 from sparsefed.coordinator.state.view import ClusterView, compare_plan, read_view, write_head
 from sparsefed.errors import InputError
@@ -186,6 +188,8 @@ async def change_settings(
             await check_other_models(context, registry, control.plan.daily_bytes)
         transaction = set_plan(context, view, control)
         context.fleet.set_settings(transaction, split_control(control).settings)
+        values = select_fleet_values(view.control, control, explicit_changes or {})
+        await record_settings(context.metadata, transaction, {None: values})
         transaction.compare_revision(context.model.head, view.revisions.head)
         if (head := amend_replacement(view.head, explicit_changes or {})) != view.head:
             context.model.set_head(transaction, head, view.revisions.head)
