@@ -9,18 +9,27 @@ from msgspec.structs import replace
 from sparsefed.budget.memory import find_minimum_tier
 from sparsefed.cluster.services.blob_maintenance import list_cluster_blobs
 from sparsefed.coordinator.devices.log_checkpoints import write_checkpoint
+from sparsefed.coordinator.devices.records import DeviceCounts
+from sparsefed.coordinator.fleet.registry import ModelRegistry
 from sparsefed.coordinator.gateway.admission import Admission
+from sparsefed.coordinator.gateway.model_admissions import ModelAdmissions
+from sparsefed.coordinator.gateway.model_announcements import describe_models
 from sparsefed.coordinator.leader.publisher import Publisher
 from sparsefed.coordinator.models.live_blobs import ARCHIVE_KIND
 from sparsefed.coordinator.models.segments import count_updates
 from sparsefed.coordinator.state.control import change_settings
 from sparsefed.coordinator.state.model_contexts import load_context
+from sparsefed.coordinator.state.records import encode_value
 from sparsefed.coordinator.state.view import ModelRemovedError
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.operations.models.changes import add_model, remove_model
 from sparsefed.operations.models.messages import AdditionRequest
-from sparsefed.protocol.messages import ShellProgress
+from sparsefed.protocol.binary import DecodeError
+from sparsefed.protocol.messages import CheckIn, ShellProgress
+from sparsefed.protocol.models import AnnouncedModel, compute_name_checksum
 from sparsefed.storage.blobs import is_garbage
+from sparsefed.storage.metadata import MetadataUnavailableError, get_key_range
+from sparsefed.version import VERSION_CODE
 from tests.coordinator.test_record_log import create_node, fill_pages
 from tests.support.coordinator_harness import CoordinatorHarness, ScriptedDevice
 
@@ -130,3 +139,42 @@ def test_model_is_given_only_to_the_tiers_that_hold_it(first_count, second_count
     first, second = (create_manifest(ForecasterConfig(n)) for n in (first_count, second_count))
 
     assert find_minimum_tier(second, [(first, 0)]) == expected_tier
+
+
+async def find_refusal(context, model_id, name):
+    """Return the type of the error that selects the status of a check-in for the model."""
+    check_in = CheckIn(0, None, 1, 0, 0, 0, (), model_id=model_id)
+    check_in = dataclasses.replace(check_in, model_checksum=compute_name_checksum(name))
+    with pytest.raises((DecodeError, MetadataUnavailableError)) as failure:
+        await ModelAdmissions(context, None, None).prepare_admission(check_in)
+    return failure.type
+
+
+async def test_only_a_removed_model_is_answered_as_removed(tmp_path):
+    first, _ = await create_harnesses(tmp_path)
+    await remove_model(context := first.context, "second")
+
+    assert await find_refusal(context, 1, "second") is ModelRemovedError
+    assert await find_refusal(context, 1, "lost") is DecodeError
+    assert await find_refusal(context, 2, "lost") is DecodeError
+    await context.metadata.transact({}, {}, [get_key_range(context.fleet.settings.key)])
+    assert not issubclass(await find_refusal(context, 1, "second"), ModelRemovedError | DecodeError)
+
+
+async def test_empty_cluster_asks_a_device_with_an_added_model_to_retry(tmp_path):
+    context = (await CoordinatorHarness.create(tmp_path)).context
+    await context.metadata.transact(
+        {}, {context.devices.counts.key: encode_value(DeviceCounts({}))}
+    )
+
+    assert not issubclass(await find_refusal(context, 1, "second"), ModelRemovedError | DecodeError)
+
+
+def test_removals_without_a_recorded_name_are_reported_by_their_id():
+    registry = ModelRegistry(last_id=20)
+    check_in = CheckIn(0, None, 1, 0, 0, 0, (), agent_version=VERSION_CODE)
+
+    assert describe_models(registry, 128, check_in) == {}
+    check_in = dataclasses.replace(check_in, inactive_model_ids=(1, 21))
+    (removal,) = describe_models(registry, 128, check_in)["removed_models"]
+    assert removal.matches_model(AnnouncedModel(1, "any", 1))

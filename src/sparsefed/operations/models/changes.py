@@ -13,7 +13,7 @@ from sparsefed.budget.pace import Pace
 from sparsefed.budget.planner import check_cohort_size, create_plan
 from sparsefed.budget.progress import Progress
 from sparsefed.budget.settings import apply_changes, get_mode
-from sparsefed.coordinator.fleet.registry import MODEL_SETTING_NAMES, AddedModel, ModelRegistry
+from sparsefed.coordinator.fleet.registry import MODEL_SETTING_NAMES, AddedModel
 from sparsefed.coordinator.leader.checkpoint_format import check_checkpoint_size
 from sparsefed.coordinator.models.epochs import create_epoch
 from sparsefed.coordinator.models.live_blobs import INITIAL_WEIGHTS_KIND
@@ -89,7 +89,7 @@ async def remove_model(context: CoordinatorContext, name: str) -> bool:
         registry = view.control.models
         if (model := registry.find_by_name(name)) is None:
             return False
-        registry = replace(registry, added=tuple(m for m in registry.added if m is not model))
+        registry = registry.remove_model(model)
         transaction = compare_plan(context, view)
         settings = split_control(replace(view.control, models=registry)).settings
         context.fleet.set_settings(transaction, settings)
@@ -132,7 +132,7 @@ async def _plan_model(
     settings = apply_changes(default.settings, defaults | changes)
     settings = replace(settings, daily_bytes=default.plan.daily_bytes)
     model = AddedModel(registry.last_id + 1, name, settings)
-    registry = ModelRegistry((*registry.added, model), model.model_id)
+    registry = replace(registry, added=(*registry.added, model), last_id=model.model_id)
     check_shares(registry)
     if settings.minimum_tier is None:
         tier = await choose_minimum_tier(context, default.models, manifest)
