@@ -46,6 +46,8 @@ def run_command(arguments: argparse.Namespace) -> int:
         f"{status.parameter_count:,} parameters, and at least {status.plan.share_bytes:,} of "
         f"{status.plan.daily_bytes:,} bytes per device and day."
     )
+    if status.settings.paused:
+        print("It is paused until 'sparsefed resume'.")
     if (tier := status.settings.minimum_tier or 0) > TIERS[0]:
         print(f"Devices with less than {tier} MB do not get it.")
     if weights is not None:

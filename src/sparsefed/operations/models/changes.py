@@ -124,11 +124,12 @@ async def _plan_model(
     manifest: Manifest,
     changes: dict[str, Any],
 ) -> Control:
-    """An omitted setting is the default model's, except the pause and the control groups."""
+    """An omitted setting is the default model's, except the control groups and its own pause."""
     default, registry = view.control, view.control.models
     _check_can_add(view, changes)
     defaults = reset_recipe(default.settings, context.manifest, manifest)
-    defaults |= {"paused": False, "control_share": None}
+    is_paused = default.settings.paused and all(model.settings.paused for model in registry.added)
+    defaults |= {"paused": is_paused, "control_share": None}
     settings = apply_changes(default.settings, defaults | changes)
     settings = replace(settings, daily_bytes=default.plan.daily_bytes)
     model = AddedModel(registry.last_id + 1, name, settings)
