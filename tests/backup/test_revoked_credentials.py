@@ -178,7 +178,7 @@ def test_backup_or_the_operator_directory_alone_ends_an_overlap(tmp_path):
 async def test_overlap_is_not_judged_by_the_clock_of_the_backup(tmp_path):
     harness = await CoordinatorHarness.create(tmp_path)
     context = harness.context
-    await rotate_secret(context, b"next secret", overlap_seconds=0)
+    await rotate_secret(context, b"next secret", overlap_seconds=1)
     await context.metadata.transact({}, {CLOCK_KEY: records.encode_value(Clock(day=1))})
     prefix = SimpleNamespace(device_number=0, enrollment_id=get_enrollment_id(harness.secrets[0]))
     signed = SignedMessage(prefix, SecretExchange(b"nonce"), generation=0, is_retired=True)

@@ -54,7 +54,7 @@ from sparsefed.errors import InputError
 from sparsefed.model.digest import compute_model_digest
 from sparsefed.network.listening import stop_listening
 from sparsefed.operations.api import create_operator_application
-from sparsefed.operations.backup.freshness import record_first_configuration
+from sparsefed.operations.backup.freshness import record_first_configuration, record_start_time
 from sparsefed.operations.node import NodeInterface
 from sparsefed.operations.simulation_api import list_simulation_routes
 from sparsefed.process.cores import count_usable_cores
@@ -127,6 +127,7 @@ async def run_controller(node: Node) -> None:
                     maintain_revocation_files(node.cluster_config, context, page_saver)
                 )
                 tasks.create_task(watch_model(node, context))
+                tasks.create_task(record_start_time(context, interface))
                 tasks.create_task(certificates.watch_rotation())
                 await leader.run()
 
@@ -161,8 +162,7 @@ async def _initialize_cluster(
             await initialize_cluster(context, config.settings, config.simulated_start_time)
             with suppress(RestoreInProgressError):
                 await reload_if_replaced(node, context)
-                cluster_time = (await read_view(context)).time
-                await record_first_configuration(context.metadata, interface, cluster_time)
+                await record_first_configuration(context, interface)
                 await record_earlier_settings(context)
             node.life_cycle.apply_event(Event.CONFIGURATION_CHECKED)
             return

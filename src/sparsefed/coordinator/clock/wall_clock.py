@@ -18,6 +18,7 @@ from sparsefed.coordinator.clock.budget_day import (
 from sparsefed.coordinator.clock.driver import RoundTime
 from sparsefed.coordinator.devices.totals.activity import get_backoff_end
 from sparsefed.coordinator.fleet.records import Boot, Clock
+from sparsefed.coordinator.state.cluster_secrets import adjust_overlaps
 from sparsefed.coordinator.state.cluster_time import (
     ClockReading,
     find_cluster_time,
@@ -105,7 +106,10 @@ class WallClockDriver:
         elif self._can_start_clock(readings):
             # The stored day is from the wall clock of the one node that initialized the cluster.
             clock = compute_clock(Clock(day=0), readings)
-        is_written = clock != view.clock and await write_clock(self._context, view, clock)
+        transaction = await adjust_overlaps(self._context, view.clock, clock)
+        is_written = clock != view.clock and await write_clock(
+            self._context, view, clock, transaction
+        )
         if is_written and (seconds := clock.utc_offset - view.clock.utc_offset):
             _logger.warning("wall_clocks_jumped", seconds=round(seconds, 1))
         self._known_clock = clock if is_written else view.clock

@@ -1,19 +1,28 @@
 """The cluster secret and its predecessors. A secret's index among them is its generation."""
 
+import math
 import operator
 from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from sparsefed.coordinator.fleet.records import Clock
+from sparsefed.coordinator.state.cluster_time import find_cluster_time, get_earliest_time
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import (
     SECRETS_KEY,
     ClusterSecrets,
     RetiredSecret,
     decode_value,
+    encode_value,
 )
-from sparsefed.coordinator.state.transactions import RecordQuery, run_query, update_record
-from sparsefed.coordinator.state.view import read_view
+from sparsefed.coordinator.state.transactions import (
+    RecordQuery,
+    Transaction,
+    query_record,
+    run_query,
+)
+from sparsefed.coordinator.state.view import read_view_with
 from sparsefed.errors import InputError
 from sparsefed.storage.metadata import Entry, MetadataUnavailableError
 
@@ -21,6 +30,8 @@ MAXIMUM_CACHE_SECONDS = 1.0
 """For how long a gateway may take a retired secret for the current one."""
 MAXIMUM_ROTATION_COUNT = 4096
 """Every retired secret is kept, in one record that each batch of check-ins reads."""
+_ENDED_TIME = 0.0
+"""An `expiry_time` that no wall clock precedes."""
 
 
 def decode_secrets(entry: Entry | None) -> ClusterSecrets:
@@ -73,6 +84,42 @@ def get_restricted_overlap_end(secrets: ClusterSecrets) -> float:
     return min(0.0 if item.requires_key else item.expiry_time for item in retired)
 
 
+def detach_overlaps(secrets: ClusterSecrets) -> ClusterSecrets:
+    """Return `secrets` for a cluster whose `Clock` is replaced."""
+    retired = (replace(item, follows_clock=False) for item in secrets.retired)
+    return replace(secrets, retired=tuple(retired))
+
+
+async def adjust_overlaps(
+    context: CoordinatorContext, previous: Clock, clock: Clock
+) -> Transaction:
+    """Return the writes with which a step of the wall clocks neither reopens nor ends an overlap.
+
+    They must commit together with `clock`.
+    """
+    if clock.utc_offset == previous.utc_offset:
+        return Transaction()
+    (entry,) = await context.metadata.read([SECRETS_KEY])
+    if entry is None:
+        return Transaction()
+    secrets = decode_secrets(entry)
+    now = find_cluster_time(clock, context.node_name) or get_earliest_time(clock)
+    # After a reboot of all machines, a step beyond this offset is downtime, which counts.
+    limits = [item.reboot_utc_offset for item in (previous, clock)]
+    limit = max((offset for offset in limits if offset is not None), default=math.inf)
+    step_seconds = min(clock.utc_offset, limit) - min(previous.utc_offset, limit)
+
+    def adjust_overlap(item: RetiredSecret) -> RetiredSecret:
+        if item.expiry_time <= now + previous.utc_offset:
+            is_reopened = item.expiry_time > now + clock.utc_offset
+            return replace(item, expiry_time=_ENDED_TIME) if is_reopened else item
+        return replace(item, expiry_time=item.expiry_time + item.follows_clock * step_seconds)
+
+    adjusted = replace(secrets, retired=tuple(map(adjust_overlap, secrets.retired)))
+    puts = {SECRETS_KEY: encode_value(adjusted)} if adjusted != secrets else {}
+    return Transaction({SECRETS_KEY: entry.revision}, puts)
+
+
 async def rotate_secret(
     context: CoordinatorContext,
     secret: bytes,
@@ -86,11 +133,9 @@ async def rotate_secret(
 
     No earlier secret outlasts the predecessor. The flags are those of `SecretRotation`.
     """
-    view = await read_view(context)
-    unix_time = view.convert_to_utc(view.time)
-    expiry_time = unix_time + overlap_seconds
 
-    def apply_rotation(stored: ClusterSecrets) -> ClusterSecrets:
+    def apply_rotation(stored: ClusterSecrets, unix_time: float) -> ClusterSecrets:
+        expiry_time = unix_time + overlap_seconds if overlap_seconds else _ENDED_TIME
         if any(item.secret == secret for item in stored.retired):
             raise InputError("a later rotation has replaced this cluster.secret; copy a node's")
         retired = list(limit_overlaps(stored, [expiry_time] * stored.generation).retired)
@@ -98,7 +143,7 @@ async def rotate_secret(
             if not retired:
                 raise InputError("the cluster secret has never been rotated, so it has no overlap")
             # Also for the repeat of a rotation, which equals `--overlap-only` of release 0.3.0.
-            retired[-1] = replace(retired[-1], expiry_time=expiry_time)
+            retired[-1] = replace(retired[-1], expiry_time=expiry_time, follows_clock=True)
             if is_overlap_only:
                 _reset_overlaps(retired, expiry_time, includes_all_secrets)
                 stored = replace(stored, restore_requires_key=False)
@@ -114,12 +159,19 @@ async def rotate_secret(
             is_chained = any(item.expiry_time > unix_time for item in stored.retired[-1:])
             requires_key = is_exposed and not admits_keyless_devices
             flags = (is_exposed, is_chained, requires_key)
-            retired.append(RetiredSecret(stored.current, expiry_time, *flags))
+            retired.append(RetiredSecret(stored.current, expiry_time, *flags, follows_clock=True))
         return replace(stored, current=secret, retired=tuple(retired))
 
-    return await update_record(
-        context.metadata, SECRETS_KEY, ClusterSecrets(secret), apply_rotation
-    )
+    query = query_record(SECRETS_KEY, ClusterSecrets)
+    while True:
+        view, results = await read_view_with(context, [query])
+        stored = results.get_result(query) or ClusterSecrets(secret)
+        rotated = apply_rotation(stored, view.convert_to_utc(view.time))
+        transaction = Transaction(puts={SECRETS_KEY: encode_value(rotated)})
+        transaction.compare_revision(query, results.get_revision(query))
+        transaction.compare_revision(context.fleet.clock, view.revisions.clock)
+        if await transaction.commit(context.metadata):
+            return rotated
 
 
 def _reset_overlaps(
@@ -129,7 +181,11 @@ def _reset_overlaps(
     for index, item in reversed(list(enumerate(retired))):
         is_exposed = item.is_exposed and not includes_all_secrets
         retired[index] = replace(
-            item, expiry_time=expiry_time, is_exposed=is_exposed, requires_key=False
+            item,
+            expiry_time=expiry_time,
+            is_exposed=is_exposed,
+            requires_key=False,
+            follows_clock=True,
         )
         if not (item.is_chained or includes_all_secrets):
             return

@@ -77,6 +77,8 @@ class RetiredSecret(Record, frozen=True):
     """The previous overlap was open when this one began, so a reset of this one includes it."""
     requires_key: bool = False
     """With `is_exposed`: a device with neither a renewal key nor a factory key is refused."""
+    follows_clock: bool = False
+    """`expiry_time` is from this cluster's `Clock`, so it moves with each step of `utc_offset`."""
 
 
 class ClusterSecrets(Record, frozen=True):

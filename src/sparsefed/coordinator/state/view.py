@@ -202,9 +202,14 @@ async def write_head(context: CoordinatorContext, view: ClusterView, head: Head)
     return await transaction.commit(context.metadata)
 
 
-async def write_clock(context: CoordinatorContext, view: ClusterView, clock: Clock) -> bool:
-    """Replace the clock of `view`. Return False if it has changed since."""
-    transaction = Transaction()
+async def write_clock(
+    context: CoordinatorContext,
+    view: ClusterView,
+    clock: Clock,
+    transaction: Transaction | None = None,
+) -> bool:
+    """Replace the clock of `view`, within `transaction`. Return False after a conflict."""
+    transaction = transaction or Transaction()
     transaction.compare_revision(context.fleet.clock, view.revisions.clock)
     context.fleet.set_clock(transaction, clock)
     return await transaction.commit(context.metadata)

@@ -36,6 +36,7 @@ from sparsefed.coordinator.models.keys import EPOCH_KEY, HEAD_KEY, ROLLOUTS_KEY
 from sparsefed.coordinator.models.records import Epoch, Head, Observations, StoredModel, StoredPlan
 from sparsefed.coordinator.models.store import ModelStore
 from sparsefed.coordinator.state.cluster_secrets import (
+    detach_overlaps,
     have_same_history,
     limit_overlaps,
     merge_secrets,
@@ -331,7 +332,7 @@ class Restorer:
                 f"from before a rotation. {_COPY_REMEDY}"
             )
         secrets = replace(
-            secrets,
+            detach_overlaps(secrets),
             restored_generation=secrets.generation,
             restore_requires_key=bool(secrets.retired),
         )
