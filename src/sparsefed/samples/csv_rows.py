@@ -36,7 +36,7 @@ from sparsefed.telemetry.importer import import_rows
 from sparsefed.telemetry.measurements import convert_to_datetime, format_timestamp
 from sparsefed.telemetry.read_options import ReadOptions, format_fault, load_time_zone
 from sparsefed.telemetry.row_parser import Rows
-from sparsefed.units import SECONDS_PER_HOUR
+from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
 
 _CONFIRMING_LINE_COUNT = 12
 _CONTRADICTING_GAP_COUNT = 3
@@ -111,13 +111,18 @@ class CsvRows(RowSource):
 
     def check_columns(self, columns: tuple[str, ...]) -> None:
         lines = CsvLines(self._path, columns, self._options, self._state.file_format, Position())
-        files = [rows for _, rows in lines.read_files(-math.inf)]
-        has_target = any(np.isfinite(rows["values"][:, 0]).any() for rows in files)
+        files, has_target = [rows for _, rows in lines.read_files(-math.inf) if len(rows)], False
+        if files:
+            times = files[-1]["time"]
+            start_time = times[0 if chronology.is_newest_first(times) else -1] - SECONDS_PER_DAY
+            has_target = any(
+                np.isfinite(rows["values"][rows["time"] >= start_time, 0]).any() for rows in files
+            )
         for kind, message in lines.faults.items():
             if not (has_target and kind in _LINE_FAULTS):
                 raise InputError(format_fault(self._path, message))
         if not has_target:
-            raise InputError(f"{self._path} has no value in the column {columns[0]!r}")
+            raise InputError(f"{self._path} has no recent value in the column {columns[0]!r}")
 
     def read_rows(self) -> bool:
         state, has_input = self._state, False

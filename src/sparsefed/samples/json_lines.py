@@ -6,6 +6,7 @@ import os
 import select
 from abc import abstractmethod
 from collections import deque
+from contextlib import suppress
 from pathlib import Path
 from weakref import WeakSet
 
@@ -24,6 +25,7 @@ from sparsefed.telemetry.faults import FileFault
 from sparsefed.telemetry.tables import MAXIMUM_LINE_LENGTH, normalize_name
 
 _MAXIMUM_COPIED_SAMPLE_COUNT = 16_384
+_TAIL_BYTES = 32_768
 _MAXIMUM_SECONDS = 1e11  # In the year 5138.
 _MINIMUM_TIMESTAMP = -86_400  # An unset clock starts at 1970 in local time.
 _MAXIMUM_MAGNITUDE = float(np.finfo(np.float32).max)
@@ -54,6 +56,20 @@ class SampleFile(_JsonLinesSource):
     def __init__(self, path: Path) -> None:
         super().__init__(str(path))
         self._path, self._follower = path, LineFollower(path, Position())
+
+    def read_newest_samples(self) -> list[Sample]:
+        data, samples = b"", []
+        with suppress(OSError):
+            descriptor = os.open(self._path, os.O_RDONLY | os.O_NONBLOCK)
+            try:
+                offset = max(os.fstat(descriptor).st_size - _TAIL_BYTES, 0)
+                data = os.pread(descriptor, _TAIL_BYTES, offset)
+            finally:
+                os.close(descriptor)
+        for line in decode_lines(data):
+            with suppress(ValueError):  # The first and the last line can be partial.
+                samples.append(parse_sample(line))
+        return samples
 
     def get_position(self) -> bytes:
         return encode_record(self._follower.position)

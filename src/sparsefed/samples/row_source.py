@@ -29,6 +29,7 @@ class _Checkpoint:
     newest_load: tuple[float, ...] = ()
     """Its time and its value."""
     decision_state: bytes = b""
+    source_type: str = ""
 
 
 class RowSource(ABC):
@@ -53,7 +54,11 @@ class RowSource(ABC):
         """Whether the log's newest row may describe the present."""
         self._settings_checksum = zlib.crc32(ascii(settings).encode())
         checkpoint = decode_record(_Checkpoint, log.checkpoint) if log.checkpoint else None
+        self._previous_state = None
+        """Encoded, if the same type of source has stored it with other `settings`."""
         if not checkpoint or checkpoint.settings_checksum != self._settings_checksum:
+            if checkpoint and checkpoint.source_type == type(self).__name__:
+                self._previous_state = checkpoint.state
             checkpoint = _Checkpoint(self._settings_checksum, b"")
             self._encoded_state = None
         else:
@@ -126,5 +131,6 @@ class RowSource(ABC):
                 float(self.list_row_times(1)[0]),
                 self._newest_load,
                 self.decision_state,
+                type(self).__name__,
             )
             self.log.checkpoint = encode_record(checkpoint)

@@ -56,6 +56,10 @@ class SampleSource(ABC):
     def check_columns(self, columns: tuple[str, ...]) -> None:  # noqa: B027
         """Raise InputError if no sample can ever have the target `columns[0]`."""
 
+    def read_newest_samples(self) -> list[Sample]:
+        """Return the last samples of a source with a past, without changing its position."""
+        return []
+
     @abstractmethod
     def read_samples(self) -> list[Sample]:
         """Return the next samples, at most a few hundred. Record an error in `faults`."""

@@ -5,6 +5,9 @@ predecessor is skipped, so a source may repeat itself. A sample's time is its up
 The offset follows the wall clock once that is plausible, and again at each step. Until then, a
 boot continues after the previous one's last sample.
 
+With another schema, a source with a past is read again for the new columns. A sample whose first
+date cannot be derived again is skipped then, so that it never becomes a new row.
+
 Rows start at multiples of the interval. The newest row is open until a sample lies beyond it, or
 until the next sample, at the pace of the last ones, would. It then enters the log, and never
 changes: a further sample of its period counts toward the next row.
@@ -23,6 +26,7 @@ import numpy as np
 
 from sparsefed.device.host import Host
 from sparsefed.errors import InputError
+from sparsefed.protocol.binary import decode_record
 from sparsefed.samples.averaging import (
     MAXIMUM_GAP_INTERVAL_COUNT,
     AveragerState,
@@ -42,8 +46,18 @@ _JITTER_SHARE = 0.02
 _SINGLE_SAMPLE_SHARE = 0.9  # A longer gap means one sample for each row.
 _STORED_BOOT_COUNT = 64
 _MISSING_ROW_COUNT = 3
+_RECENT_SAMPLE_COUNT = 256
 _PAUSE_GAP_COUNT = 1.5
 _MAXIMUM_PAUSE_INTERVAL_COUNT = 12  # More equal rows would teach the model a constant load.
+
+
+@dataclass(frozen=True, slots=True)
+class _LastSample:
+    """The fields of `_State` with the same names."""
+
+    boot_checksums: tuple[int, ...] = ()
+    uptime_seconds: float = 0.0
+    offset_seconds: float = 0.0
 
 
 @dataclass(slots=True)
@@ -60,6 +74,8 @@ class _State:
     averager: AveragerState = AveragerState()  # noqa: RUF009
     merge_end_time: float | None = None
     """While the source is read again, the date of the newest row that was stored before."""
+    previous_sample: _LastSample | None = None
+    """The last one that was read with the previous schema, until this state has caught up."""
 
 
 class _Piece(NamedTuple):
@@ -80,13 +96,14 @@ class SampledRows(RowSource):
         source.check_columns(schema.columns)
         super().__init__(source.name, log, (type(source).__name__, schema), host or Host())
         state, (all_times, has_target) = self._load_state(_State), log.list_rows()
-        if state is None and len(all_times) and source.has_past:
-            state = _State(merge_end_time=float(all_times[-1]))
-        self._source, self._state = source, state or _State()
+        if state is None:
+            end_time = float(all_times[-1]) if len(all_times) and source.has_past else None
+            state = _State(merge_end_time=end_time, previous_sample=self._load_previous_sample())
+        self._source, self._state = source, state
         self._averager = RowAverager(log.is_counter, self._state.averager)
         counter_columns = list(compress(log.columns, log.is_counter))
         self._checks = SampleChecks(log.columns, counter_columns, schema.interval_seconds)
-        self._column_names: set[str] = set()
+        self._column_ages: dict[str, int] = {}  # The samples since each recent column's value.
         self._has_target = bool(has_target.any())
         self._missing_row_count = 0  # Finished since the last sample with a value of the target.
         times = log.list_times()
@@ -97,9 +114,14 @@ class SampledRows(RowSource):
 
     def check_columns(self, columns: tuple[str, ...]) -> None:
         self._source.check_columns(columns)
-        if self._column_names and columns[0] not in self._column_names:
-            names = ", ".join(sorted(self._column_names))
-            raise InputError(f"{self.name} has no value in the column {columns[0]!r}, only {names}")
+        if columns[0] == self.log.columns[0]:
+            return
+        names = self._column_ages.keys() | _find_column_ages(self._source.read_newest_samples())
+        if columns[0] not in names and (names or self._has_target):
+            others = f"only in {', '.join(sorted(names)):.200}" if names else "nor in any other yet"
+            raise InputError(
+                f"{self.name} has no recent value in the column {columns[0]!r}, {others}"
+            )
 
     def read_rows(self) -> bool:
         samples, state = self._source.read_samples(), self._state
@@ -129,13 +151,39 @@ class SampledRows(RowSource):
             self._store_state(state)
         else:
             self.log.recovered_seconds, state.merge_end_time = 0, None
+            if state.row_time is not None:
+                state.previous_sample = None
             self.clock.record_empty_read()
         return bool(samples)
+
+    def _load_previous_sample(self) -> _LastSample | None:
+        if self._previous_state is None:
+            return None
+        state = decode_record(_State, self._previous_state)
+        if state.previous_sample and (state.merge_end_time is not None or state.row_time is None):
+            return state.previous_sample
+        return _LastSample(state.boot_checksums, state.uptime_seconds, state.offset_seconds)
+
+    def _is_undatable_repeat(self, sample: Sample, boot_checksum: int) -> bool:
+        """Return whether `sample` may have had its row, and would now follow the newest one."""
+        last = self._state.previous_sample or _LastSample()
+        is_known_boot = boot_checksum in last.boot_checksums
+        is_last_boot = boot_checksum in last.boot_checksums[-1:]
+        if sample.timestamp < EARLIEST_PLAUSIBLE_TIME:
+            has_all_boots = 0 < len(last.boot_checksums) < _STORED_BOOT_COUNT
+            is_new_boot = has_all_boots and not is_known_boot
+            return self._state.row_time is None and not (is_last_boot or is_new_boot)
+        is_repeat = sample.uptime_seconds <= last.uptime_seconds if is_last_boot else is_known_boot
+        # The clock has been set back since.
+        last_time = last.uptime_seconds + last.offset_seconds
+        return is_repeat and sample.timestamp > last_time + self.interval_seconds
 
     def _accept_sample(self, sample: Sample) -> float | None:
         """Return the seconds since the previous sample, NaN in a new boot, or None to skip it."""
         state, gap = self._state, sample.uptime_seconds - self._state.uptime_seconds
         boot_checksum = zlib.crc32(sample.boot_id.encode(errors="backslashreplace"))
+        if state.merge_end_time is not None and self._is_undatable_repeat(sample, boot_checksum):
+            return None
         if boot_checksum not in state.boot_checksums:
             state.boot_checksums = (*state.boot_checksums, boot_checksum)[-_STORED_BOOT_COUNT:]
             gap = math.nan
@@ -162,8 +210,11 @@ class SampledRows(RowSource):
         open_row_time: float | None,
     ) -> None:
         state, log, interval = self._state, self.log, self.interval_seconds
-        self._column_names = set(samples[-1].values)
-        self._has_target = self._has_target or any(log.columns[0] in x.values for x in samples)
+        ages = {name: age + len(samples) for name, age in self._column_ages.items()}
+        ages |= _find_column_ages(samples)
+        # `check_columns` can run on another thread, so the dictionary is never changed.
+        self._column_ages = {name: age for name, age in ages.items() if age < _RECENT_SAMPLE_COUNT}
+        self._has_target = self._has_target or log.columns[0] in ages
         values = np.array([[x.values.get(name, math.nan) for name in log.columns] for x in samples])
         uptimes, timestamps = np.array([(x.uptime_seconds, x.timestamp) for x in samples], "f8").T
         batch = SampleBatch(uptimes, values.astype(np.float64), np.isnan(gaps))
@@ -271,9 +322,23 @@ class SampledRows(RowSource):
         if is_new_boot:
             # The boot began no earlier than the last sample.
             state.offset_seconds = offset if is_plausible else max(offset, last_time)
+            last = state.previous_sample or _LastSample()
+            is_same_boot = last.boot_checksums[-1:] == state.boot_checksums[-1:]
+            if is_same_boot and state.row_time is None and not is_plausible:
+                state.offset_seconds = last.offset_seconds
             if state.row_time is not None:
                 step_seconds = sample.uptime_seconds + state.offset_seconds - last_time
         elif is_plausible and abs(offset - state.offset_seconds) > _STEP_TOLERANCE_SECONDS:
             step_seconds, state.offset_seconds = offset - state.offset_seconds, offset
         state.uptime_seconds = sample.uptime_seconds
         return step_seconds
+
+
+def _find_column_ages(samples: list[Sample]) -> dict[str, int]:
+    """Return how many of `samples` follow the last finite value of each column."""
+    return {
+        name: len(samples) - number
+        for number, sample in enumerate(samples, 1)
+        for name, value in sample.values.items()
+        if math.isfinite(value)
+    }
