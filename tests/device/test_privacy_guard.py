@@ -133,6 +133,24 @@ def test_site_setting_outlasts_a_reboot_and_can_end(start_fleet, monkeypatch):
     assert count_acknowledgements(device) >= 1
 
 
+def test_none_of_a_new_enrollment_overrides_the_stored_site_setting(start_fleet, monkeypatch):
+    _, [device] = start_fleet()
+    with monkeypatch.context() as patch:
+        force_replies(patch, site_shares_nothing=True)
+        run_hours([device], 0.5)
+    run_hours([device], 3)
+
+    def restart_and_read_sharing(**changes):
+        replace_credential(device, **changes)
+        check_in_count = len(list_messages(device, CheckIn))
+        run_hours([device], 3)
+        return list_messages(device, CheckIn)[check_in_count].shares_nothing
+
+    assert restart_and_read_sharing(site_sharing="none")
+    assert not restart_and_read_sharing()
+    assert restart_and_read_sharing(location_digest=b"another site")
+
+
 def test_device_sends_one_sample_from_the_operating_system(start_private_fleet):
     coordinator, devices = start_private_fleet(tiers=(128, 512))
     assert devices[0].runner._privacy._random_source is os.urandom

@@ -30,7 +30,14 @@ from sparsefed.device.state.updates import UpdateStore
 from sparsefed.device.trainer import Trainer
 from sparsefed.model.fixed_point import SCALE
 from sparsefed.protocol.credentials import Credential
-from sparsefed.protocol.messages import Assignment, CheckIn, Reply, UpdateHeader, Verdict
+from sparsefed.protocol.messages import (
+    Assignment,
+    CheckIn,
+    Reply,
+    UpdateHeader,
+    Verdict,
+    compute_digest,
+)
 from sparsefed.protocol.privacy import compute_sample_magnitude, encode_epsilon, restrict_check_in
 
 SITE_SHARING_FILE_NAME = "site-sharing"
@@ -41,6 +48,8 @@ _logger = logging.getLogger(__name__)
 @dataclass(frozen=True, slots=True)
 class _SiteRecord:
     shares_nothing: bool
+    enrollment_digest: bytes = b""
+    """Of the enrollment whose `site_sharing` this record supersedes."""
 
 
 class PrivacyGuard:
@@ -60,10 +69,15 @@ class PrivacyGuard:
         self._observer = observer
         self._site_storage = site_storage or storage
         self._random_source = random_source
-        self._saved_site = load_record(
-            self._site_storage, SITE_SHARING_FILE_NAME, _SiteRecord, observer
-        ) or _SiteRecord(credential.site_sharing == "none")
-        self._site = self._saved_site
+        enrollment = credential.device_number, credential.location_digest, credential.site_sharing
+        self._enrollment_digest = compute_digest(repr(enrollment).encode())
+        enrolled = _SiteRecord(credential.site_sharing == "none", self._enrollment_digest)
+        self._site = self._saved_site = (
+            load_record(self._site_storage, SITE_SHARING_FILE_NAME, _SiteRecord, observer)
+            or enrolled
+        )
+        if enrolled.shares_nothing and self._site.enrollment_digest != self._enrollment_digest:
+            self._site = enrolled
         self._allowance: Allowance | None = None
         if credential.privacy_epsilon is not None:
             is_yearly = credential.is_privacy_yearly
@@ -119,7 +133,7 @@ class PrivacyGuard:
         if reply.site_shares_nothing or (
             has_setting and reply.identity is None and not has_foreign_rows
         ):
-            self._site = _SiteRecord(reply.site_shares_nothing)
+            self._site = _SiteRecord(reply.site_shares_nothing, self._enrollment_digest)
             if self._site != self._saved_site:
                 write_state(self._site_storage, SITE_SHARING_FILE_NAME, self._site)
                 self._saved_site = self._site
