@@ -64,7 +64,7 @@ The agent's state files, and the effect of each one's loss:
 | `epoch` | The epoch and model digest | The next reply names both |
 | `version-offset` | What `model_version` adds to the cluster's number, and the digest of the state's model, as in `epoch` | The copies in `epoch` are used |
 | `model` | The manifest from `replace-model` | The device gets it again, and retires its residual |
-| `successor` | Whether a unit with a new device number keeps its state, or else its first `model_version` | Before the next start: its state is deleted, and it starts at 0 |
+| `successor` | Whether a unit with a new device number keeps its state, or else the first `model_version` of each model | Before the next start: its state is deleted, and it starts at 0 |
 | `added-models` | The list of added models. Each has its own state files in a numbered subdirectory of models/ | They are deleted, and start again after the next reply |
 | `owner` | A digest of the enrollment | The state counts as this enrollment's |
 
@@ -80,6 +80,6 @@ The files beside `state/`:
 | `renewal` | The secret after a rotation. Without it, the device makes a second use of the old one |
 | `renewal-key` | A secret that proves the device after a node's removal or a restore. Stored like `addresses` |
 | `addresses` | The announced addresses. In `state/` once it was written while the directory was read-only |
-| `site-sharing` | The site's sharing, once it has changed since the enrollment. Stored like `addresses` |
+| `site-sharing` | The site's sharing, once it has changed since the enrollment, and a digest of that enrollment. Stored like `addresses` |
 | `budget` | A budget that has been lowered since the enrollment. Without it, a lost meter earns its time queries at the rate of the enrolled budget. Stored like `addresses` |
 | `started`, `unit` | That the agent has run here, and with which factory key |

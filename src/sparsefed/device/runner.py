@@ -136,13 +136,14 @@ class Runner:
         )
 
     def create_peer(self, agent: Agent, trainer: Trainer, host: Host) -> "Runner":
-        """Return the runner of an added model, which shares the meter and the connection."""
+        """Return the runner of an added model, which shares the meter, connection and renewal."""
         return Runner(
             agent,
             self._transport,
             trainer,
             host,
             self._seed,
+            self._renewal,
             peers=self._peers,
             default_runner=self,
         )
@@ -168,6 +169,7 @@ class Runner:
         save_intervals = generate_save_intervals()
         save_seconds = next(save_intervals)
         while True:
+            self._check_location()  # Also after a contact that has failed.
             self._agent.load_state()
             now = self._host.get_uptime()
             if now + save_seconds < self._schedule.next_contact:
@@ -205,10 +207,10 @@ class Runner:
     def _run_contact(self) -> Iterator[float]:
         if self._renewal is not None:
             self._renewal.renew_credential(self.meter, self._host)
+            self._agent.credential = self._renewal.credential
         reply: Reply | None = self._send_check_in()
-        if self._renewal is not None:
-            self._renewal.check_location()
         for _ in range(_MAXIMUM_EXCHANGE_COUNT):
+            self._check_location()
             if reply is None or reply.action is Action.WAIT:
                 break
             if reply.action is Action.CHECK_IN:
@@ -232,6 +234,10 @@ class Runner:
             self._transport.close()
         self._deadline = math.inf
         self._schedule.wait_for_regular_contact()
+
+    def _check_location(self) -> None:
+        if self._renewal is not None:
+            self._renewal.check_location()
 
     def _send_first_comparison(self) -> None:
         """Spare a rollout the wait for the next contact, which repeats the report in any case."""
@@ -308,7 +314,7 @@ class Runner:
         elif not self._privacy.is_restricted:  # Even the time that they take follows the telemetry.
             message = self._reporter.add_reports(message)
         message = self._peers.add_fields(message)
-        if self._renewal is not None:
+        if self._renewal is not None and not message.model_id:
             message = self._renewal.add_key_digest(message)
         start = self._host.get_uptime()
         self._prepare_connection(0)

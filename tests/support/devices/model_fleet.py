@@ -8,6 +8,7 @@ import numpy as np
 import sparsefed
 from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings
+from sparsefed.device.enrollment.renewal import open_renewal
 from sparsefed.device.models.group import ModelGroup
 from sparsefed.device.models.own_trainers import OwnTrainers
 from sparsefed.device.runner import Runner
@@ -45,6 +46,8 @@ class DriftTrainer:
 class Device(sparsefed.Host):
     """`trainer_types` are by the name of an added model."""
 
+    has_renewal = False
+
     def __init__(self, fleet, directory, trainer_types, addresses=None, proxy=None):
         self.time = START_TIME
         self._addresses, self._proxy = addresses, proxy
@@ -74,7 +77,10 @@ class Device(sparsefed.Host):
         self._post, transport.post = transport.post, self._post_request
 
         def create_runner(host, peers):
-            self.runner = Runner(agent, transport, self.trainers["default"], host, 0, peers=peers)
+            trainer, renewal = self.trainers["default"], None
+            if self.has_renewal:
+                renewal = open_renewal(self.directory, agent, transport, peers)
+            self.runner = Runner(agent, transport, trainer, host, 0, renewal, peers=peers)
             return self.runner
 
         def create_factory(name, trainer_type):

@@ -8,6 +8,7 @@ to the location: they outlast a new unit ID, but no move. See journal/unit-ident
 
 import contextlib
 import dataclasses
+from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -96,10 +97,17 @@ class _KeyBinding:
 
 
 @dataclass(frozen=True, slots=True)
+class _AddedOffset:
+    directory_name: str
+    version_offset: int
+
+
+@dataclass(frozen=True, slots=True)
 class _SuccessorRecord:
     secret_digest: bytes
     version_offset: int
     predecessor_digest: bytes = b""
+    added_offsets: tuple[_AddedOffset, ...] = ()
 
 
 def load_unit_id(storage: StateStorage, observer: Observer) -> bytes:
@@ -128,11 +136,17 @@ def save_successor(
     observer: Observer,
     keeps_state: bool,
     version_offset: int = 0,
+    added_offsets: Mapping[str, int] | None = None,
 ) -> None:
-    """Say what `issued` inherits when it takes over `storage`: the state, or `version_offset`."""
+    """Say what `issued` inherits when it takes over `storage`: the state, or `version_offset`.
+
+    `added_offsets` has those of the added models, by the name of their state directories.
+    """
     owner = load_record(storage, _OWNER_FILE_NAME, _OwnerRecord, observer)
     predecessor_digest = owner.secret_digest if owner and keeps_state else b""
-    record = _SuccessorRecord(compute_digest(issued.secret), version_offset, predecessor_digest)
+    offsets = tuple(_AddedOffset(*item) for item in (added_offsets or {}).items())
+    digest = compute_digest(issued.secret)
+    record = _SuccessorRecord(digest, version_offset, predecessor_digest, offsets)
     write_state(storage, _SUCCESSOR_FILE_NAME, record)
 
 
@@ -195,10 +209,18 @@ def discard_foreign_state(
     if is_in_use and causes:  # The next agent deletes what this one's host still writes.
         raise EnrollmentChanged("the state was of an earlier enrollment; restart the agent")
     if successor and not is_same_unit:
-        epochs = EpochStore(storage, observer)
-        epochs.load()
-        epochs.set_version_offset(successor.version_offset)
+        _save_version_offset(storage, successor.version_offset, observer)
+        offsets = {item.directory_name: item.version_offset for item in successor.added_offsets}
+        for added in _list_added_storages(storage):
+            if offset := offsets.get(added.directory.name):
+                _save_version_offset(added, offset, observer)
     write_state(storage, _OWNER_FILE_NAME, owner)
+
+
+def _save_version_offset(storage: StateStorage, version_offset: int, observer: Observer) -> None:
+    epochs = EpochStore(storage, observer)
+    epochs.load()
+    epochs.set_version_offset(version_offset)
 
 
 def _list_added_storages(storage: DirectoryStorage) -> list[DirectoryStorage]:

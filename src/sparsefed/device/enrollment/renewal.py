@@ -24,6 +24,7 @@ from sparsefed.device.enrollment.ownership import (
 from sparsefed.device.enrollment.storage import EnrollmentStorage
 from sparsefed.device.host import Host
 from sparsefed.device.meter import WireMeter
+from sparsefed.device.models.peers import Peers
 from sparsefed.device.state.storage import DirectoryStorage
 from sparsefed.device.transport import StatusError, Transport, create_ssl_context
 from sparsefed.errors import InputError
@@ -46,11 +47,20 @@ _logger = logging.getLogger(__name__)
 
 
 class CredentialRenewal:
-    """`directory` is the enrollment directory, which may have a factory key."""
+    """One for all models of a unit. `agent` is the default model's.
+
+    `directory` is the enrollment directory, which may have a factory key.
+    """
 
     def __init__(
-        self, agent: Agent, transport: Transport, file: RenewalFile, directory: Path | None = None
+        self,
+        agent: Agent,
+        transport: Transport,
+        file: RenewalFile,
+        directory: Path | None = None,
+        peers: Peers | None = None,
     ) -> None:
+        self._peers = peers or Peers()
         self._directory = directory
         self._agent = agent
         self._transport = transport
@@ -65,6 +75,10 @@ class CredentialRenewal:
     @property
     def is_due(self) -> bool:
         return self._file.record.nonce is not None
+
+    @property
+    def credential(self) -> Credential:
+        return self._agent.credential
 
     def add_key_digest(self, check_in: CheckIn) -> CheckIn:
         if self._is_key_registered or not (key := self._file.load_renewal_key()):
@@ -133,11 +147,19 @@ class CredentialRenewal:
                 raise
             self._transport.close(error)
         else:
+            if issued.device_id == credential.device_id:
+                self._save_successor(issued, keeps_state=False)
             _install_enrollment(self._directory, create_successor(credential, issued))
+
+    def _save_successor(self, issued: IssuedCredential, keeps_state: bool) -> None:
+        """The hosts must see no lower version, even if the state is deleted."""
+        agent = self._agent
+        offsets = agent.get_next_version(), self._peers.get_next_versions()
+        save_successor(agent.storage, issued, agent.observer, keeps_state, *offsets)
 
     def _follow_record(self, issued: IssuedCredential, unit_id: bytes) -> None:
         """Install `issued` and raise EnrollmentChanged, unless only its secret is new."""
-        agent, credential = self._agent, self._agent.credential
+        credential = self._agent.credential
         has_same_id = issued.device_id == credential.device_id and not issued.is_first_contact
         has_same_number = issued.device_number == credential.device_number
         if unit_id:
@@ -149,10 +171,8 @@ class CredentialRenewal:
                 and (has_same_number or issued.is_renumbered)
             )
         if self._directory and not (is_same_unit and has_same_number):
-            if has_same_id:  # The host must see no lower version, even if the state is deleted.
-                save_successor(
-                    agent.storage, issued, agent.observer, is_same_unit, agent.get_next_version()
-                )
+            if has_same_id:
+                self._save_successor(issued, is_same_unit)
             _install_enrollment(self._directory, create_successor(credential, issued))
 
     def _read_factory_key(self) -> str | None:
@@ -179,7 +199,9 @@ def _install_enrollment(directory: Path, credential: Credential) -> NoReturn:
     raise EnrollmentChanged("the device was enrolled again; restart the agent")
 
 
-def open_renewal(directory: Path, agent: Agent, transport: Transport) -> CredentialRenewal:
+def open_renewal(
+    directory: Path, agent: Agent, transport: Transport, peers: Peers | None = None
+) -> CredentialRenewal:
     secret = load_credential(directory).secret
     file = RenewalFile(EnrollmentStorage(directory), secret, agent.observer)
-    return CredentialRenewal(agent, transport, file, directory)
+    return CredentialRenewal(agent, transport, file, directory, peers)

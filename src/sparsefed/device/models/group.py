@@ -31,12 +31,16 @@ from sparsefed.device.models.added_model import (
     AddedModel,
     IdleProgram,
     ModelProvider,
+    get_state_directory,
     list_state_directories,
+    open_added_agent,
 )
 from sparsefed.device.models.inactive_state import InactiveState
 from sparsefed.device.models.peers import Peers
+from sparsefed.device.observer import Observer
 from sparsefed.device.runner import Runner, generate_steps
 from sparsefed.device.state.state_files import load_record, overwrite_record
+from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.messages import DEFAULT_MODEL_ID, CheckIn, Reply
 from sparsefed.protocol.models import (
@@ -170,6 +174,23 @@ class ModelGroup(Peers):
     def has_new_state(self) -> bool:
         return self._current.model_id in self._list.new_ids
 
+    def get_next_versions(self) -> dict[str, int]:
+        versions: dict[str, int] = {}
+        if (directory := self._directory) is None:
+            return versions
+        models = (task.model for task in self._added.values() if task.model)
+        agents = {get_state_directory(directory, item.announcement): item.agent for item in models}
+        for model in InactiveState(directory, (), ()).list_models():
+            if (path := get_state_directory(directory, model)) in agents:
+                versions[path.name] = agents[path].get_next_version()
+                continue
+            with (
+                suppress(OSError, InputError),
+                open_added_agent(model, directory, self._agent.credential, Observer()) as agent,
+            ):
+                versions[path.name] = agent.get_next_version()
+        return versions
+
     def needs_connection(self) -> bool:
         due_uptime = self._host.get_uptime() + _SAME_TIME_SECONDS
         return any(
@@ -222,7 +243,7 @@ class ModelGroup(Peers):
         if task.model is None:
             task.resume_uptime = next(task.steps)
             return
-        task.model.agent.credential = self._agent.credential  # Only that agent renews it.
+        task.model.agent.credential = self._agent.credential  # A renewal changes that agent's.
         try:
             task.resume_uptime = next(task.steps)
         except ModelReplaced:

@@ -32,10 +32,10 @@ class InactiveState:
 
     def list_model_ids(self) -> tuple[int, ...]:
         """Return `CheckIn.inactive_model_ids`."""
-        return tuple(sorted({model.model_id for model in self._list_models()}))
+        return tuple(sorted({model.model_id for model in self.list_models()}))
 
     def delete_removed_models(self) -> None:
-        for model in filter(self._is_removed, self._list_models()):
+        for model in filter(self._is_removed, self.list_models()):
             _logger.info("the cluster has removed the model %s", model.name)
             delete_state_directory(get_state_directory(self._directory, model))
 
@@ -45,13 +45,13 @@ class InactiveState:
         # A restore that brings back a removed model also brings back its sequence numbers.
         if path.exists() or self._is_removed(model):
             return
-        for other in self._list_models():
+        for other in self.list_models():
             if other.name == model.name and not self._is_removed(other):
                 get_state_directory(self._directory, other).rename(path)
                 sync_parent_directory(path)
                 return
 
-    def _list_models(self) -> list[AnnouncedModel]:
+    def list_models(self) -> list[AnnouncedModel]:
         """Return them without a share, the highest ID first."""
         paths = set(list_state_directories(self._directory))
         paths -= {get_state_directory(self._directory, model) for model in self._announced}

@@ -19,6 +19,10 @@ class Peers:
         """Return whether the current model's state is empty by design, and so proves no loss."""
         return False
 
+    def get_next_versions(self) -> dict[str, int]:
+        """Return `Agent.get_next_version` of each added model, by its state directory's name."""
+        return {}
+
     def needs_connection(self) -> bool:
         """Return whether another model's contact is due, and can continue this one."""
         return False
