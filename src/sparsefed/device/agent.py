@@ -55,7 +55,7 @@ class Agent:
     `head` has the weights that the device trains, and `model` those that forecast.
     `initial_weights` is the flat version 0 of a model that has a pretrained start.
     `prepare_storage` runs before the first state file is read.
-    `file_digest` is the model digest of the enrollment directory, if the agent has one.
+    `file_digest` and `file_manifest` are of the enrollment directory's model, if the agent has one.
     """
 
     def __init__(
@@ -68,15 +68,19 @@ class Agent:
         prepare_storage: Callable[[], None] | None = None,
         file_digest: bytes | None = None,
         model_id: int = DEFAULT_MODEL_ID,
+        file_manifest: Manifest | None = None,
     ) -> None:
         self.model_id = model_id
         self.file_digest = file_digest
+        self.file_manifest = file_manifest or manifest
         self.credential = credential
         self.manifest = manifest
         self.storage = storage
         self.observer = observer or Observer()
         shell_count = get_shell_count(credential.tier, manifest)
-        self.head = LocalModel(manifest, shell_count, storage, self.observer, initial_weights)
+        self.head = LocalModel(
+            manifest, shell_count, storage, self.observer, initial_weights, file_digest is not None
+        )
         self.model = ServedModel(self.head, storage, self.observer)
         self.updates = UpdateStore(manifest, storage, self.observer)
         self._prepare_storage = prepare_storage

@@ -10,6 +10,10 @@ from sparsefed.protocol.surges import SurgeCounts
 from sparsefed.protocol.widening import Widening
 
 
+class ModelFilesRequiredError(InputError):
+    """From a program without its own `check_model`. It runs whichever model files it is given."""
+
+
 class Host:
     """The real clocks of a machine that is never busy. Firmware and simulators subclass it."""
 
@@ -31,7 +35,9 @@ class Host:
 
     def check_model(self, manifest: Manifest) -> None:
         """Raise InputError unless the program can restart with `manifest`, a new model."""
-        raise InputError("install its manifest.json with a program for it, and restart the agent")
+        raise ModelFilesRequiredError(
+            "install its manifest.json with a program for it, and restart the agent"
+        )
 
     def get_faults(self) -> int:
         """Return the `DeviceFault` bits for the next check-in."""

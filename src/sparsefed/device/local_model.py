@@ -28,7 +28,10 @@ from sparsefed.protocol.messages import Identity, Part, ShellProgress
 
 
 class LocalModel:
-    """The head, which the device trains: the leading shells that have the version of shell 0."""
+    """The head, which the device trains: the leading shells that have the version of shell 0.
+
+    With `requires_digest`, `initial_weights` are unusable until the cluster's digest is known.
+    """
 
     def __init__(
         self,
@@ -37,7 +40,9 @@ class LocalModel:
         storage: StateStorage,
         observer: Observer,
         initial_weights: FlatWeights | None,
+        requires_digest: bool = False,
     ) -> None:
+        self._requires_digest = requires_digest
         self._manifest = manifest
         self._initial_weights = initial_weights
         self._digest = compute_model_digest(manifest, initial_weights)
@@ -132,7 +137,8 @@ class LocalModel:
 
     def can_use_version(self, version: int) -> bool:
         """Return whether `version` is held, is the cluster's, and is not a seeded version 0."""
-        has_weights = version > 0 or self._initial_weights is not None
+        is_unverified = self._requires_digest and self._epochs.record.model_digest is None
+        has_weights = version > 0 or (self._initial_weights is not None and not is_unverified)
         is_valid = self.is_loaded and not self.is_outdated and self._has_cluster_digest()
         return has_weights and is_valid and self.count_shells(version) > 0
 

@@ -119,7 +119,7 @@ def run_agent(
         renewal = address_storage = None
         if storage:
             discard_copied_meter(storage, agent.observer)
-            renewal = open_renewal(storage.directory.parent, agent, transport)
+            renewal = open_renewal(storage.directory.parent, agent, transport, peers)
             address_storage = EnrollmentStorage(storage.directory.parent)
         return Runner(agent, transport, trainer, host, None, renewal, address_storage, peers=peers)
 
@@ -156,6 +156,7 @@ def _create_agent(
 ) -> Agent:
     """Return the agent of the model files, or of the model that has replaced them."""
     file_digest, received_manifest = compute_model_digest(manifest, weights), None
+    file_manifest = manifest
 
     def load_received_manifest(is_in_use: bool) -> bytes | None:
         discard_foreign_state(storage, credential, observer, is_in_use)
@@ -168,7 +169,16 @@ def _create_agent(
     with suppress(OSError):
         if received_manifest := load_received_manifest(is_in_use=False):
             manifest, weights = decompress_manifest(received_manifest), None
-    return Agent(credential, manifest, storage, observer, weights, prepare_storage, file_digest)
+    return Agent(
+        credential,
+        manifest,
+        storage,
+        observer,
+        weights,
+        prepare_storage,
+        file_digest,
+        file_manifest=file_manifest,
+    )
 
 
 def _enroll_at_first_boot(

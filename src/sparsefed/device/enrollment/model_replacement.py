@@ -4,6 +4,7 @@ Writing the state file `model` commits the move. The next agent deletes the old 
 it reads any of them, so a power loss never mixes the state of two models.
 """
 
+import contextlib
 import dataclasses
 import re
 from dataclasses import dataclass
@@ -11,7 +12,7 @@ from typing import NoReturn
 
 from sparsefed.device.agent import Agent
 from sparsefed.device.enrollment.ownership import EnrollmentChanged
-from sparsefed.device.host import Host
+from sparsefed.device.host import Host, ModelFilesRequiredError
 from sparsefed.device.meter import BudgetExhaustedError
 from sparsefed.device.observer import Observer
 from sparsefed.device.state.epochs import EpochStore
@@ -92,8 +93,9 @@ def accept_offer(agent: Agent, host: Host, identity: Identity, offer: ModelOffer
 
     An offer without the manifest that the device needs raises BudgetExhaustedError.
     """
-    if identity.model_digest != agent.file_digest:
-        _check_offer(host, identity, offer)
+    # A program that has started with the new model's files has shown that it can run them.
+    if not identity.model_digest == agent.file_digest == agent.head.get_identity().model_digest:
+        _check_offer(agent, host, identity, offer)
     # A firmware upgrade can install other model files while the cluster's model stays the same.
     if is_retired := not agent.head.has_state_of(identity):
         _retire_residual(agent, offer)
@@ -125,10 +127,14 @@ def _retire_residual(agent: Agent, offer: ModelOffer) -> None:
     )
 
 
-def _check_offer(host: Host, identity: Identity, offer: ModelOffer) -> None:
-    if not offer.manifest:
-        raise BudgetExhaustedError("the manifest of the cluster's new model does not fit today")
+def _check_offer(agent: Agent, host: Host, identity: Identity, offer: ModelOffer) -> None:
     try:
+        if identity.model_digest == agent.file_digest:
+            with contextlib.suppress(ModelFilesRequiredError):
+                host.check_model(agent.file_manifest)
+            return
+        if not offer.manifest:
+            raise BudgetExhaustedError("the manifest of the cluster's new model does not fit today")
         manifest = decompress_manifest(offer.manifest)
         if compute_model_digest(manifest) != identity.model_digest:
             raise InputError(

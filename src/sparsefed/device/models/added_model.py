@@ -52,7 +52,10 @@ class ModelProvider(ABC):
         return True
 
     def check_model(self, agent: Agent, manifest: Manifest) -> None:  # noqa: B027
-        """Raise InputError if `open_model` would fail once `agent` has `manifest`."""
+        """Raise InputError if `open_model` would fail once `agent` has `manifest`.
+
+        Only for a model that is not running. A running model's host checks its replacement.
+        """
 
     @abstractmethod
     def open_model(self, name: str, agent: Agent, peers: Peers) -> tuple[Trainer, Host]:
@@ -118,13 +121,23 @@ def open_added_agent(
             manifest = Manifest.from_json(read_text(path))
             weights_path = directory / INITIAL_WEIGHTS_FILE_NAME
             weights = stack.enter_context(open_initial_weights(weights_path, manifest))
-        digest = compute_model_digest(manifest, weights)
+        digest, file_manifest = compute_model_digest(manifest, weights), manifest
         storage = DirectoryStorage(get_state_directory(enrollment_directory, model))
         storage.directory.parent.mkdir(mode=0o700, exist_ok=True)
         sync_parent_directory(storage.directory.parent)
         if received_manifest := finish_installation(storage, observer, digest):
             manifest, weights = decompress_manifest(received_manifest), None
-        yield Agent(credential, manifest, storage, observer, weights, None, digest, model.model_id)
+        yield Agent(
+            credential,
+            manifest,
+            storage,
+            observer,
+            weights,
+            None,
+            digest,
+            model.model_id,
+            file_manifest,
+        )
 
 
 class AddedModel:
@@ -167,7 +180,10 @@ class AddedModel:
             self.is_running = True
 
     def check_model(self, manifest: Manifest) -> None:
-        self._provider.check_model(self.agent, manifest)
+        if self.is_running:
+            self.host.check_model(manifest)
+        else:
+            self._provider.check_model(self.agent, manifest)
 
     def close(self) -> None:
         with self._stack:

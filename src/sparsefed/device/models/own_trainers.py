@@ -4,6 +4,7 @@ The agent's thread waits for each call, and polls the hosts meanwhile. It also e
 trainer's `should_continue`, so no host or state is ever used by two threads.
 """
 
+import math
 import queue
 import threading
 from collections.abc import Callable, Mapping
@@ -14,9 +15,12 @@ from typing import Any, cast
 
 from sparsefed.device.agent import Agent
 from sparsefed.device.host import Host
-from sparsefed.device.models.added_model import IdleProgram, ModelProvider
+from sparsefed.device.models.added_model import REOPEN_SECONDS, IdleProgram, ModelProvider
 from sparsefed.device.models.peers import Peers
+from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.device.trainer import Trainer, pass_manifest
+from sparsefed.errors import InputError
+from sparsefed.model.manifest import Manifest
 
 TrainerFactory = Callable[[Agent], Trainer]
 
@@ -44,8 +48,7 @@ class OwnTrainers(ModelProvider):
         if name not in self._threads:
             self._threads[name] = _TrainerThread(name, self._host, peers)
         thread = self._threads[name]
-        trainer = _ThreadedTrainer(thread.call(partial(self._factories[name], agent)), thread)
-        pass_manifest(cast(Trainer, trainer), agent.manifest)
+        trainer = _ThreadedTrainer(self._factories[name], agent, thread)
         return cast(Trainer, trainer), _TrainerHost(self._host, trainer, thread)
 
 
@@ -118,11 +121,31 @@ def _set_result(result: Future[Any], function: Callable[[], Any]) -> None:
 
 
 class _ThreadedTrainer:
-    """It has the optional methods that `trainer` has."""
+    """It has the optional methods of the trainer that `factory` returns."""
 
-    def __init__(self, trainer: Trainer, thread: _TrainerThread) -> None:
-        self._trainer = trainer
+    def __init__(self, factory: TrainerFactory, agent: Agent, thread: _TrainerThread) -> None:
+        self._factory = factory
+        self._agent = agent
         self._thread = thread
+        self._trainer: Trainer = thread.call(partial(self._create_trainer, agent))
+
+    def probe_manifest(self, manifest: Manifest) -> None:
+        """Raise the error with which the program fails to create a trainer for `manifest`."""
+        self._thread.call(partial(self._create_probe, manifest))
+
+    def _create_probe(self, manifest: Manifest) -> None:
+        agent = self._agent
+        try:
+            self._create_trainer(
+                Agent(agent.credential, manifest, MemoryStorage(), model_id=agent.model_id)
+            )
+        finally:  # The program may use the agent and the trainer of the factory's last call.
+            self._trainer = self._create_trainer(agent)
+
+    def _create_trainer(self, agent: Agent) -> Trainer:
+        trainer = self._factory(agent)
+        pass_manifest(trainer, agent.manifest)
+        return trainer
 
     def train(self, *arguments: Any) -> Any:
         callback = partial(self._thread.forward_callback, arguments[-1])
@@ -144,8 +167,22 @@ class _ThreadedTrainer:
 class _TrainerHost(IdleProgram):
     def __init__(self, host: Host, trainer: _ThreadedTrainer, thread: _TrainerThread) -> None:
         super().__init__(host)
-        self._has_data: Callable[[], object] = getattr(trainer, "has_training_data", lambda: True)
+        self._trainer = trainer
         self._thread = thread
+        self._refused_manifest: Manifest | None = None
+        self._refusal_message, self._next_probe_uptime = "", -math.inf
 
     def has_training_data(self) -> bool:
-        return not self._thread.is_blocked and bool(self._has_data())
+        has_data = getattr(self._trainer, "has_training_data", lambda: True)
+        return not self._thread.is_blocked and bool(has_data())
+
+    def check_model(self, manifest: Manifest) -> None:
+        """A refusal is cached, because each probe recreates the running trainer."""
+        if manifest != self._refused_manifest or self.get_uptime() >= self._next_probe_uptime:
+            try:
+                self._trainer.probe_manifest(manifest)
+                return
+            except Exception as error:
+                self._refused_manifest, self._refusal_message = manifest, repr(error)
+                self._next_probe_uptime = self.get_uptime() + REOPEN_SECONDS
+        raise InputError(f"its trainer cannot start: {self._refusal_message}")
