@@ -28,4 +28,5 @@ The last is `LoadClock`. Its remaining error is the safer one: a link that widen
 | A forward step in a CSV file | The gap is cut to the time that has passed |
 | The link during a backlog | It stays as it is for up to 10 minutes, unless the source is live and the loads are present. A first start has no width to keep, and sets the default |
 
-The property-based test found that a stored open row of an earlier boot removed the hold of `--default-width wide`.
+The property-based test found that a stored open row of an earlier boot removed the hold of `--default-width wide`, and that every line that arrived
+alone counted as punctual. Now its date must be wrong by as much as a time zone's, or its source must have had another clock before.

@@ -50,6 +50,8 @@ def test_link_has_the_width_of_the_model(
     device = device_type(directory, default)
     device.start_first_agent()
     for name, *arguments in [("add_rows", [LOW] * 3), *events, ("add_rows", [LOW] * 3)]:
+        if name == "stall_collector" and arguments[1]:
+            device.add_rows([LOW])  # Only a sample on time tells a delay from a wrong clock.
         getattr(device, name)(*arguments)
     assert device.list_lines()[-1]["width"] == device.widths[-1]
 
@@ -79,6 +81,16 @@ def test_first_samples_are_as_old_as_their_dates(tmp_path, device_type, age_row_
     if not is_running:
         device.start_agent()
     assert ("wide" in device.run_agent()) == (age_row_count == 0)
+
+
+@pytest.mark.parametrize("device_type", FILE_DEVICES)
+@pytest.mark.parametrize("event", [("step_clock", -9_000), ("reboot", False)])
+def test_single_late_sample_after_a_step_or_a_reboot_is_not_present(tmp_path, device_type, event):
+    device = device_type(tmp_path)
+    device.start_first_agent()
+    device.add_rows([LOW] * 3)
+    getattr(device, event[0])(event[1])
+    device.stall_collector([HIGH], 4)
 
 
 def test_backlog_has_the_lines_of_live_rows(tmp_path_factory):
