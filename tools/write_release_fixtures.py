@@ -60,6 +60,24 @@ from sparsefed.coordinator.leader import retention
 retention.RETAINED_VERSION_COUNT = 128
 """
 ARCHIVING_VERSION_COUNT = 1152
+# Replaces the command with one agent for each argument. Each scores 4 new rows a second.
+COMPARING_AGENTS_CODE = """
+import pathlib, threading, numpy, sparsefed
+class NoiseTrainer:
+    def train(self, weights, shell_count, step_count, learning_rate, seed, should_continue):
+        weights += numpy.random.default_rng(seed).normal(0, 0.05, len(weights)).astype("f4")
+        return True
+    def measure_error_ratio(self, weights, shell_count):
+        return 0.9
+    def measure_squared_errors(self, weights, shell_count, start_time):
+        return numpy.ones(int((time.time() + {} - start_time) * 4))
+def run_device(directory):
+    with sparsefed.open_agent(directory) as agent:
+        sparsefed.run_agent(agent, NoiseTrainer())
+for directory in map(pathlib.Path, sys.argv[1:]):
+    threading.Thread(target=run_device, args=(directory,)).start()
+threading.Event().wait()
+"""
 SCENARIO = {
     "days": 0.25,
     "fleet": {"device_count": 12, "site_count": 2, "response_loss": 0.2, "reboots_per_day": 4.0},
@@ -265,12 +283,40 @@ def write_rollouts_and_models(first_port: int, directory: Path) -> dict[str, Any
                 *("rollout start 5 --steps=1", "rollout abort"),
                 "rollout start 6 --shadow",
             )
-            wait_until(lambda: list_serving_versions(client, sites)[:2] == [2, 4])
+            serving_version = client.get_rollouts().serving_version
+            wait_until(lambda: list_serving_versions(client, sites)[:2] == [2, serving_version])
             run_commands("pause")
         run_commands("configure --minimum-update-count=2 --quorum=2")
         run_command("backup", "--config", config, "--output", directory / "backup")
         expected = describe_replies(client, "", "?model=clients")
     return expected | {"forecasts": {name: list_forecasts(directory / name) for name in sites}}
+
+
+def write_rollout_evidence(first_port: int, directory: Path) -> dict[str, Any]:
+    """Stop with a finished rollout and a running one, which both have estimates."""
+    config, names = directory / "cluster", [f"ap{index}" for index in range(6)]
+    run_command("init", config, *CLUSTER_OPTIONS, "--quorum=1", f"--node=127.0.0.1:{first_port}")
+    with run_nodes(config), create_operator_client(load_config(config)) as client:
+
+        def start_rollout(version: int) -> None:
+            options = ["--steps=0", "--step-hours=0.01", "--config", config]
+            run_command("rollout", "start", version, *options)
+            wait_until(lambda: client.get_rollouts().running.evidence.estimates)
+
+        for index, name in enumerate(names):
+            enroll_device(directory, name, f"site{index % 2}", "--tier=128")
+        code = COMPARING_AGENTS_CODE.format(_CLOCK_OFFSET_SECONDS)
+        with start_command(*(directory / name for name in names), setup_code=code):
+            wait_until(lambda: client.get_status().version >= 5)
+            start_rollout(2)
+            run_command("rollout", "abort", "--config", config)
+            start_rollout(3)
+        run_command("backup", "--config", config, "--output", directory / "backup")
+        expected = describe_replies(client, "")
+        expected["rollouts"] = client.request("GET", "/v1/rollouts", None, object)
+    for name in names:
+        shutil.rmtree(directory / name)
+    return expected
 
 
 def list_serving_versions(client: Any, device_ids: Iterable[str]) -> list[int | None]:
@@ -382,6 +428,7 @@ def main() -> None:
         "one_node": partial(write_cluster, [32_100], archive_versions),
         "rollouts_and_models": partial(write_rollouts_and_models, 32_110),
         "local_privacy": partial(write_local_privacy, 32_120),
+        "rollout_evidence": partial(write_rollout_evidence, 32_130),
         "three_changed_nodes": partial(
             write_cluster, [32_140, 32_150, 32_160], restore_rotate_and_replace_model
         ),

@@ -67,9 +67,23 @@ def test_rollouts_and_models_open_whole_and_continue_training(tmp_path, source):
             model_client = client.select_model(model.name)
             wait_until(lambda x=model_client, first=model.version + 2: x.list_versions(first))
 
-        for device_id, version in (("pinned", 2), ("free", 4)):
+        serving_version = expected["replies"]["/v1/rollouts"]["serving_version"]
+        for device_id, version in (("pinned", 2), ("free", serving_version)):
             wait_until(lambda x=device_id, y=version: client.get_device(x).serving_version == y)
         assert client.get_rollouts().running.candidate_version == 6
+
+
+@pytest.mark.parametrize("source", ["disk", "backup"])
+def test_estimates_of_a_finished_rollout_open_whole(tmp_path, source):
+    expected = extract_fixture("0.4.0/rollout_evidence", tmp_path)
+    [finished] = expected["rollouts"]["history"]
+    evidence = finished["rollout"]["evidence"]
+
+    with open_cluster(tmp_path, expected, source) as client:
+        [actual] = client.request("GET", "/v1/rollouts", None, object)["history"]
+
+    assert evidence["estimates"]
+    assert select_like(actual["rollout"]["evidence"], evidence) == evidence
 
 
 @pytest.mark.parametrize("device_id", ["pinned", "unshared"])
