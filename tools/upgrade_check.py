@@ -66,7 +66,8 @@ class Upgrade:
         with self._check_step("the previous release no longer starts"):
             restart_node(second, self._previous_python)
             wait_until_resolved(lambda: second.is_running and "the previous release runs")
-            assert "incompatible release" in second.log_path.read_text().splitlines()[-1]
+            last_line = second.log_path.read_text().splitlines()[-1]
+            assert "incompatible release" in last_line or "metadata has format" in last_line
             restart_node(second, sys.executable)
             self._cluster.wait_until_ready()
         with self._check_step("a node loses its disk, and rejoins"):

@@ -1,6 +1,6 @@
 """The software's version, and its compact form in a check-in."""
 
-VERSION = "0.4.0"
+VERSION = "0.4.1"
 
 _PART_LIMIT = 100
 _MAJOR, _MINOR, _PATCH = map(int, VERSION.split("."))

@@ -183,8 +183,8 @@ def test_backup_does_not_continue_in_a_restored_cluster(cluster, path, monkeypat
 
 def test_backup_of_a_later_format_is_refused(cluster, path):
     content = path.read_bytes()
-    assert content.startswith(b"sparsefed backup\x07")  # 0.3.1 refuses this format.
-    path.write_bytes(content.replace(b"\x07", b"\x08", 1))
+    assert content.startswith(b"sparsefed backup\x08")  # 0.4.0 refuses this format.
+    path.write_bytes(content.replace(b"\x08", b"\x0b", 1))
     lose_all_disks(cluster)
 
     assert "written by a later release" in cluster.read_error("restore", path)

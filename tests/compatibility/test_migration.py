@@ -13,6 +13,7 @@ from sparsefed.coordinator.devices.flat_records import FlatRecord
 from sparsefed.coordinator.devices.log import RecordLog
 from sparsefed.coordinator.devices.store import DeviceStore
 from sparsefed.coordinator.devices.totals.scanner import FleetScanner
+from sparsefed.coordinator.fleet.keys import CLOCK_KEY
 from sparsefed.coordinator.leader.pacing import update_pace
 from sparsefed.coordinator.leader.publisher import Publisher
 from sparsefed.coordinator.migration import metadata as migration
@@ -200,10 +201,47 @@ async def test_migration_waits_for_a_majority_of_the_voters(metadata, migrate_me
     assert membership == {"format_version": 4, "nodes": nodes}
 
 
-async def test_metadata_of_a_later_format_is_refused(metadata, migrate_metadata):
-    await metadata.transact({}, {FORMAT_KEY: encode_value(MetadataFormat(5))})
+@pytest.mark.parametrize("metadata", ["0.4.0"], indirect=True)
+async def test_format_4_keeps_its_values_and_changes_only_with_a_majority(
+    metadata, migrate_metadata
+):
+    nodes = [{"name": name, "voter": True} for name in "abc"]
+    registrations = {"a": INCARNATION_VALUE, "b": b"4", "c": b"4"}
+    puts = {get_incarnation_key(name): value for name, value in registrations.items()}
+    puts[MEMBERSHIP_KEY] = msgspec.json.encode({"format_version": 4, "nodes": nodes})
+    await metadata.transact({}, puts)
+    released = await read_values(metadata)
 
-    with pytest.raises(InputError, match="has format 5, but this release needs format 4"):
+    reasons = asyncio.Queue()
+    task = asyncio.create_task(migrate_metadata(metadata, True, reasons.put_nowait))
+    assert (await reasons.get()).startswith("waiting for b, c to start")
+    assert await read_values(metadata) == released
+    await metadata.transact({}, registration := {get_incarnation_key("c"): INCARNATION_VALUE})
+    await task
+
+    migrated = await read_values(metadata)
+    assert released[FORMAT_KEY] == encode_value(MetadataFormat(4))
+    clock = released.pop("clock")  # A running node of 0.4.0 has no view without this key.
+    changes = {CLOCK_KEY: clock, FORMAT_KEY: encode_value(MetadataFormat(5))}
+    assert migrated == released | registration | changes
+
+
+async def test_migration_that_0_4_0_has_begun_is_finished(metadata, migrate_metadata):
+    released = await read_values(metadata)
+    await migrate_metadata(metadata, uses_etcd=False)
+    expected = await read_values(metadata)
+    progress = MetadataFormat(4, 0, released.pop(CONTROL_KEY))
+    await replace_values(metadata, released | {FORMAT_KEY: encode_value(progress)})
+
+    await migrate_metadata(metadata, uses_etcd=False)
+
+    assert await read_values(metadata) == expected
+
+
+async def test_metadata_of_a_later_format_is_refused(metadata, migrate_metadata):
+    await metadata.transact({}, {FORMAT_KEY: encode_value(MetadataFormat(6))})
+
+    with pytest.raises(InputError, match="has format 6, but this release needs format 5"):
         await migrate_metadata(metadata, uses_etcd=False)
 
 

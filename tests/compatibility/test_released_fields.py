@@ -12,10 +12,17 @@ import pytest
 from sparsefed.budget.settings import Settings
 from sparsefed.cluster.config.cluster_config import load_config, save_config
 from sparsefed.cluster.config.tls import create_blob_context
+from sparsefed.coordinator.rollouts.records import Estimate, Evidence, Metric, SiteHarm
+from sparsefed.errors import InputError
+from sparsefed.operations import connection
+from sparsefed.operations.backup import transfer
+from sparsefed.operations.backup.messages import BackupHeader, RestoreRequest
+from sparsefed.operations.backup.transfer import create_backup, restore_backup
 from sparsefed.protocol.credentials import Credential, encode_bootstrap
 from sparsefed.storage.blob_transport import BlobClient, Frame, FrameType
 from sparsefed.storage.blobs import BlobUnavailableError
 from tests.support.etcd import create_local_cluster
+from tests.support.operated_cluster import run_operated_cluster
 from tests.support.release_fixtures import FIXTURE_DIRECTORY
 
 RELEASED = json.loads((FIXTURE_DIRECTORY / "0.3.1" / "fields.json").read_text())
@@ -26,6 +33,7 @@ POSITIONAL_FIELDS = {
 }
 RENAMED_FIELDS = {"release": "unused_release"}
 RELEASED_HEALTH_FRAME_TYPE = 7
+RELEASED_METRICS = ["error", "congestion", "false_alarms"]
 
 
 def list_fields(record_type):
@@ -44,6 +52,35 @@ def test_positional_record_only_gains_optional_fields_at_its_end(path):
 
     assert [name for name, _ in fields[: len(expected)]] == expected
     assert all(has_default for _, has_default in fields[len(expected) :])
+
+
+def test_evidence_has_a_new_metric_only_in_new_fields():
+    estimates = [Estimate(x, None, 0, 0, 0, 0, False, False, True) for x in Metric]
+    harms = [SiteHarm(metric, 1, 0, ()) for metric in Metric]
+    content = msgspec.json.encode(Evidence().replace_results(estimates, harms))
+
+    for name in ("estimates", "site_harms"):
+        assert [item["metric"] for item in json.loads(content)[name]] == RELEASED_METRICS
+    evidence = msgspec.json.decode(content, type=Evidence)
+    assert (list(evidence.estimates), list(evidence.site_harms)) == (estimates, harms)
+
+
+@pytest.mark.integration
+def test_backup_and_restore_refuse_another_release(tmp_path, monkeypatch):
+    with run_operated_cluster(tmp_path / "cluster") as cluster:
+        create_backup(client := cluster.client, path := tmp_path / "backup")
+        request = RestoreRequest("id", BackupHeader("id", 0, b"", {}), {}, None)
+        with monkeypatch.context() as patch:
+            patch.setattr(connection, "RELEASE_HEADER", "Unknown-Header")
+            with pytest.raises(InputError, match=r"this command has release 0\.4\.0 or earlier"):
+                client.request_binary("PUT", f"/v1/backups/{0:032}", None, int)
+            with pytest.raises(InputError, match=r"this command has release 0\.4\.0 or earlier"):
+                client.request_binary("POST", "/v1/restore/begin", request, bool)
+
+        monkeypatch.setattr(transfer, "RELEASE_PATH", "/v1/backups/unknown-route")
+        for transfer_backup in (create_backup, restore_backup):
+            with pytest.raises(InputError, match=r"the node has 0\.4\.0 or earlier"):
+                transfer_backup(client, path)
 
 
 def test_configuration_without_a_new_setting_has_no_new_key(tmp_path):

@@ -10,9 +10,12 @@ from contextlib import suppress
 from http import HTTPStatus
 
 from sparsefed.errors import InputError
+from sparsefed.version import VERSION
 
 LAST_CHANGE_HEADER = "Sparsefed-Last-Change"
 LAST_CHANGE_PATH = "/v1/last-change"
+RELEASE_HEADER = "Sparsefed-Release"
+"""The client's `VERSION`. Releases up to 0.4.0 do not send it."""
 
 _CONNECT_TIMEOUT_SECONDS = 2.0
 _RETRY_DELAY_SECONDS = 0.1
@@ -156,6 +159,7 @@ class FailoverConnection:
         connection.sock.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _MAXIMUM_UNSENT_BYTES)
         connection.sock.settimeout(timeout_seconds)
         common = {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json"}
+        common[RELEASE_HEADER] = VERSION
         if body and len(body) > _MAXIMUM_UNSENT_BYTES:  # The timeout applies to each whole write.
             view, common["Content-Length"] = memoryview(body), str(len(body))
             starts = range(0, len(body), _MAXIMUM_UNSENT_BYTES)

@@ -55,6 +55,7 @@ from sparsefed.operations.enrollment import (
 )
 from sparsefed.operations.erasure import ERASURE_PATH, check_erasable, erase_devices
 from sparsefed.operations.fleet import FleetMonitor
+from sparsefed.operations.interim_responses import send_interim_responses
 from sparsefed.operations.json_bodies import create_json_response, read_json_body
 from sparsefed.operations.messages import (
     DeviceIds,
@@ -291,7 +292,8 @@ class OperatorHandlers:
     async def get_initial_weights(self, request: web.Request) -> web.StreamResponse:
         if model := await self._context.model.read_stored_model():
             if blob := model.initial_weights:
-                return web.Response(body=await self._context.blobs.read(blob))
+                with send_interim_responses(request):
+                    return web.Response(body=await self._context.blobs.read(blob))
             if model.digest == compute_model_digest(decompress_manifest(model.manifest)):
                 return web.Response()
         # An undo returns to the first model without its blob if 0.2.0 accepted the replacement.

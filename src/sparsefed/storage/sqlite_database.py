@@ -42,6 +42,7 @@ _MIGRATIONS = (
     UPDATE counter SET checksum = ifnull(checksum, ({CHECKSUM_QUERY}));
     """,
     "",  # The tables are unchanged, but 0.3.1 must refuse metadata format 4.
+    "",  # The same for 0.4.0 and metadata format 5.
 )
 SCHEMA_VERSION = len(_MIGRATIONS)
 # A flipped bit can change a column's storage class.

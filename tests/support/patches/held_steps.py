@@ -8,6 +8,8 @@ from pathlib import Path
 from sparsefed.coordinator.devices.log import RecordLog
 from sparsefed.coordinator.devices.table import RecordTable
 from sparsefed.coordinator.migration import metadata as migration
+from sparsefed.operations import interim_responses
+from sparsefed.storage.blob_directory import LocalBlobStore
 
 
 def hold_end_of_migration(hold_path):
@@ -17,6 +19,11 @@ def hold_end_of_migration(hold_path):
 def hold_end_of_rebuild(hold_path):
     function = RecordLog._read_stored_outcomes
     RecordLog._read_stored_outcomes = _hold_function(function, Path(hold_path))
+
+
+def hold_blob_writes(hold_path):
+    interim_responses._INTERVAL_SECONDS = 0.01
+    LocalBlobStore.write = _hold_function(LocalBlobStore.write, Path(hold_path))
 
 
 def _hold_function(function, hold_path):

@@ -26,7 +26,7 @@ logger = structlog.get_logger()
 
 class Membership(msgspec.Struct, frozen=True, kw_only=True):
     format_version: Literal[1, 2, 3, 4] = 1
-    """The migration sets it to `METADATA_FORMAT`, so that no earlier release can read the list."""
+    """The migration sets it to `MEMBERSHIP_FORMAT`, which no release before 0.4.0 can read."""
     nodes: tuple[NodeConfig, ...]
     leaving_names: frozenset[str] = frozenset()
     """Nodes that are being removed. They serve their blobs but receive no new ones."""

@@ -2,7 +2,7 @@
 
 SETTINGS_KEY = "settings"
 """Absent during a restore or a migration. No node serves or leads without it."""
-CLOCK_KEY = "clock"
+CLOCK_KEY = "cluster-clock"
 LEASE_KEY = "leader"
 RESTORE_KEY = "restore"
 SITES_KEY = "sites"

@@ -10,6 +10,8 @@ from sparsefed.budget.plan import Plan
 from sparsefed.budget.progress import Progress
 from sparsefed.budget.recipe import upgrade_recipe
 from sparsefed.budget.settings import Settings
+from sparsefed.coordinator.fleet.store import FleetStore
+from sparsefed.coordinator.migration.formats import EARLIER_CLOCK_KEY
 from sparsefed.coordinator.state.records import Control, Record, decode_value
 from sparsefed.coordinator.state.schema import encode_control
 
@@ -49,4 +51,6 @@ def convert_header_values(values: Mapping[str, bytes]) -> dict[str, bytes]:
     converted = dict(values)
     if control := converted.pop(CONTROL_KEY, None):
         converted |= convert_control(control)
+    if clock := converted.pop(EARLIER_CLOCK_KEY, None):
+        converted[FleetStore.clock.key] = clock
     return converted

@@ -5,11 +5,13 @@ reads any other record. Metadata without `MetadataFormat` is empty or of a relea
 
 1. Wait until a majority of the voters has registered with this format. A single upgraded node
    therefore cannot stop a cluster that still runs an earlier release.
-2. Begin: take the control record away, without which no earlier release serves or leads, and
-   raise the membership's format, with which none starts.
+2. Begin: take the control record away and rename the clock, without which no earlier release
+   serves or leads, and raise the formats, with which none starts.
 3. Move the devices to blobs, in batches. One transaction stores a blob's pointer and deletes the
    keys that it holds, so a request that an earlier release has begun is in the blob, or fails.
 4. Start the record log from those blobs, and write the records that replace the control record.
+
+Format 4, of 0.4.0, needs only steps 1 and 2, because format 5 can read all its values.
 
 Each transaction compares and advances `MetadataFormat`, which says what comes next. So any node
 can continue after a kill, several can try at once, and one that was paused commits nothing.
@@ -26,11 +28,14 @@ from msgspec.structs import replace
 
 from sparsefed.coordinator.devices.log_checkpoints import write_seed_chunk
 from sparsefed.coordinator.devices.log_pages import start_log
+from sparsefed.coordinator.fleet.store import FleetStore
 from sparsefed.coordinator.migration.control import CONTROL_KEY, convert_control
 from sparsefed.coordinator.migration.devices import INDEX_PREFIXES, convert_record, get_device_key
 from sparsefed.coordinator.migration.formats import (
+    EARLIER_CLOCK_KEY,
     FORMAT_KEY,
     INCARNATION_VALUE,
+    MEMBERSHIP_FORMAT,
     METADATA_FORMAT,
     MetadataFormat,
 )
@@ -40,6 +45,7 @@ from sparsefed.errors import InputError
 from sparsefed.storage.blobs import BlobPointer, BlobStore, get_incarnation_key
 from sparsefed.storage.hedging import discard_outcome
 from sparsefed.storage.metadata import (
+    Entry,
     MetadataStore,
     MetadataUnavailableError,
     get_key_range,
@@ -71,12 +77,12 @@ async def migrate_metadata(
     idle_revision = None  # After a conflict, this node continues only if the progress stays at it.
     while True:
         (entry,) = await metadata.read([FORMAT_KEY])
-        if entry is None:
-            if reason := await _begin_migration(metadata, uses_etcd):
+        progress = decode_value(MetadataFormat, entry.value) if entry else None
+        if entry is None or progress is None or progress.format_version < METADATA_FORMAT:
+            if reason := await _begin_migration(metadata, uses_etcd, entry):
                 report_state(reason)
                 await asyncio.sleep(_POLL_SECONDS)
             continue
-        progress = decode_value(MetadataFormat, entry.value)
         if progress.format_version != METADATA_FORMAT:
             raise InputError(
                 f"the cluster's metadata has format {progress.format_version}, but this release "
@@ -100,12 +106,21 @@ async def list_migrated_chunks(metadata: MetadataStore) -> list[BlobPointer]:
     return [msgspec.msgpack.decode(item.value, type=BlobPointer) async for item in entries]
 
 
-async def _begin_migration(metadata: MetadataStore, uses_etcd: bool) -> str | None:
+async def _begin_migration(
+    metadata: MetadataStore, uses_etcd: bool, format_entry: Entry | None
+) -> str | None:
     """Return the reason if the migration must wait."""
-    control, membership = await metadata.read([CONTROL_KEY, MEMBERSHIP_KEY])
-    comparisons = {FORMAT_KEY: 0, CONTROL_KEY: control.revision if control else 0}
+    keys = [CONTROL_KEY, EARLIER_CLOCK_KEY, MEMBERSHIP_KEY]
+    control, clock, membership = await metadata.read(keys)
+    entries = {FORMAT_KEY: format_entry, CONTROL_KEY: control, EARLIER_CLOCK_KEY: clock}
+    comparisons = {key: entry.revision if entry else 0 for key, entry in entries.items()}
     progress = MetadataFormat(METADATA_FORMAT, 0, control.value if control else None)
-    puts = {FORMAT_KEY: encode_value(progress)}
+    if format_entry:  # 0.4.0 has begun the other steps, and usually finished them.
+        earlier = decode_value(MetadataFormat, format_entry.value)
+        progress = replace(earlier, format_version=METADATA_FORMAT)
+    puts = {FORMAT_KEY: encode_value(progress)} | (
+        {FleetStore.clock.key: clock.value} if clock else {}
+    )
     if uses_etcd:
         if membership is None:
             raise MetadataUnavailableError("the voters have not stored the membership yet")
@@ -118,9 +133,12 @@ async def _begin_migration(metadata: MetadataStore, uses_etcd: bool) -> str | No
                 f"{METADATA_FORMAT}; all nodes need the same release"
             )
         comparisons[MEMBERSHIP_KEY] = membership.revision
-        puts[MEMBERSHIP_KEY] = msgspec.json.encode(fields | {"format_version": METADATA_FORMAT})
-    if await metadata.transact(comparisons, puts, [get_key_range(CONTROL_KEY)]) and control:
+        puts[MEMBERSHIP_KEY] = msgspec.json.encode(fields | {"format_version": MEMBERSHIP_FORMAT})
+    deleted_ranges = [get_key_range(CONTROL_KEY), get_key_range(EARLIER_CLOCK_KEY)]
+    if await metadata.transact(comparisons, puts, deleted_ranges) and (control or format_entry):
         _logger.info("migration_started", format_version=METADATA_FORMAT)
+        if progress.batch_index is None:
+            _logger.info("migration_finished", format_version=METADATA_FORMAT)
     return None
 
 

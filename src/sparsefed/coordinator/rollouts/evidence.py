@@ -142,10 +142,8 @@ def evaluate_pairs(
         len(site_names),
         not missing_tiers,
         is_quiet,
-        tuple(estimates),
-        tuple(site_harms),
         missing_tiers=tuple(t for t in missing_tiers if expected_counts[t] >= MINIMUM_REPORT_COUNT),
-    )
+    ).replace_results(estimates, site_harms)
 
 
 def has_quorum(evidence: Evidence) -> bool:

@@ -1,7 +1,8 @@
 """The record of one model's tags, pins and rollouts."""
 
+from collections.abc import Sequence
 from enum import StrEnum
-from typing import Literal
+from typing import Literal, TypeVar
 
 import msgspec
 
@@ -67,6 +68,13 @@ class SiteHarm(msgspec.Struct, frozen=True, omit_defaults=True):
     """They replace `worst_sites` in the stored record. See `site_names`."""
 
 
+_ResultT = TypeVar("_ResultT", Estimate, SiteHarm)
+
+
+def _sort_by_metric(results: tuple[_ResultT, ...]) -> tuple[_ResultT, ...]:
+    return tuple(sorted(results, key=lambda item: list(Metric).index(item.metric)))
+
+
 class Evidence(msgspec.Struct, frozen=True):
     """The result of one look at the sampled devices."""
 
@@ -78,12 +86,34 @@ class Evidence(msgspec.Struct, frozen=True):
     """Whether a quarter of every tier has reported."""
     is_quiet: bool = False
     """Whether the day had far smaller errors than usual, as on a holiday, and so proves little."""
-    estimates: tuple[Estimate, ...] = ()
-    site_harms: tuple[SiteHarm, ...] = ()
+    other_estimates: tuple[Estimate, ...] = msgspec.field(default=(), name="estimates")
+    other_site_harms: tuple[SiteHarm, ...] = msgspec.field(default=(), name="site_harms")
     candidate_percent: float = 0.0
     """Of the online devices, those that forecast with the candidate at their last contact."""
     missing_tiers: tuple[int, ...] = ()
     """Those that have enough devices for a test, of which under a quarter have reported."""
+    day_estimates: tuple[Estimate, ...] = ()
+    """`Metric.DAY_ERROR` has its own fields, because a client of 0.4.0 cannot decode it."""
+    day_site_harms: tuple[SiteHarm, ...] = ()
+
+    @property
+    def estimates(self) -> tuple[Estimate, ...]:
+        return _sort_by_metric(self.other_estimates + self.day_estimates)
+
+    @property
+    def site_harms(self) -> tuple[SiteHarm, ...]:
+        return _sort_by_metric(self.other_site_harms + self.day_site_harms)
+
+    def replace_results(
+        self, estimates: Sequence[Estimate], site_harms: Sequence[SiteHarm]
+    ) -> "Evidence":
+        return msgspec.structs.replace(
+            self,
+            other_estimates=tuple(x for x in estimates if x.metric is not Metric.DAY_ERROR),
+            other_site_harms=tuple(x for x in site_harms if x.metric is not Metric.DAY_ERROR),
+            day_estimates=tuple(x for x in estimates if x.metric is Metric.DAY_ERROR),
+            day_site_harms=tuple(x for x in site_harms if x.metric is Metric.DAY_ERROR),
+        )
 
 
 class Rollout(msgspec.Struct, frozen=True, kw_only=True):

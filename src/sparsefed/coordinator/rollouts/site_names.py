@@ -67,7 +67,8 @@ def _create_reference(device: StoredDevice) -> SiteReference:
 def _change_harms(record: Rollouts, change: Callable[[SiteHarm], SiteHarm]) -> Rollouts:
     def change_rollout(rollout: Rollout) -> Rollout:
         harms = tuple(map(change, rollout.evidence.site_harms))
-        return replace(rollout, evidence=replace(rollout.evidence, site_harms=harms))
+        evidence = rollout.evidence.replace_results(rollout.evidence.estimates, harms)
+        return replace(rollout, evidence=evidence)
 
     def change_finished(item: FinishedRollout) -> FinishedRollout:
         rollout, cause = change_rollout(item.rollout), item.cause

@@ -29,9 +29,9 @@ _SIGNATURE = b"sparsefed backup"
 # gzip, bzip2, xz, Zstandard, LZ4 and ZIP.
 _COMPRESSION_SIGNATURES = (b"\x1f\x8b", b"BZh", b"\xfd7zXZ", b"(\xb5/\xfd", b"\x04\x22M\x18", b"PK")
 # No checksum covers the version, so any two differ in two bits.
-_FORMAT_VERSION = b"\x07"
-_EARLIER_FORMAT_VERSIONS = (b"\x01", b"\x02", b"\x04")
-"""They have the same frames, but start with the header, and have the records among the entries."""
+_FORMAT_VERSION = b"\x08"
+_EARLIER_FORMAT_VERSIONS = (b"\x01", b"\x02", b"\x04", b"\x07")
+"""They have the same frames. Before 7, the header is first, and the entries include the records."""
 _FRAME_SIZE = struct.Struct("<Q")
 
 

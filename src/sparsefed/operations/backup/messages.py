@@ -16,6 +16,7 @@ BATCH_BYTES = 4 << 20
 """A batch ends with the item that reaches this size. etcd accepts transactions of 10 MiB."""
 MAXIMUM_PART_BYTES = MAXIMUM_BLOB_BYTES + 2 * BATCH_BYTES
 RECORD_PAGE_SIZE = 8192
+RELEASE_PATH = "/v1/backups/release"
 
 
 class BackupHeader(msgspec.Struct, frozen=True, tag="header"):

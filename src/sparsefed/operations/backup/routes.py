@@ -25,10 +25,13 @@ from sparsefed.operations.backup.snapshot import (
     renew_holds,
 )
 from sparsefed.operations.change_guard import guard_change
+from sparsefed.operations.connection import RELEASE_HEADER
+from sparsefed.operations.interim_responses import send_interim_responses
 from sparsefed.operations.json_bodies import create_json_response, read_body
 from sparsefed.operations.node import NodeInterface
 from sparsefed.storage.blob_directory import KEY_PATTERN
 from sparsefed.storage.blobs import BlobPointer, BlobUnavailableError
+from sparsefed.version import VERSION
 
 BodyT = TypeVar("BodyT")
 
@@ -48,6 +51,7 @@ class BackupRoutes:
     def list_routes(self) -> list[web.RouteDef]:
         backup_path, restore_path = "/v1/backups/{id:[0-9a-f]{32}}", "/v1/restore"
         return [
+            web.get(messages.RELEASE_PATH, self._get_release),
             web.put(backup_path, self._begin_backup),
             web.post(backup_path + "/blobs", self._read_blobs),
             web.get(backup_path + r"/contents/{number:\d{1,10}}", self._read_contents),
@@ -62,7 +66,12 @@ class BackupRoutes:
             web.get("/v1/clock", self._get_clock),
         ]
 
+    async def _get_release(self, request: web.Request) -> web.Response:
+        _check_client_release(request)
+        return create_json_response(VERSION)
+
     async def _begin_backup(self, request: web.Request) -> web.StreamResponse:
+        _check_client_release(request)
         _logger.info("backup_started", caller=request.remote)
         version = await begin_backup(self._context, request.match_info["id"])
         return await _send_response(request, version)
@@ -83,7 +92,8 @@ class BackupRoutes:
         # The blobs of the retained versions, which are most of a backup, outlast its hold.
         is_held, store = await self._renew_hold(request), self._context.blobs
         try:
-            blobs = {item.key: memoryview(await store.read(item)) for item in pointers}
+            with send_interim_responses(request):
+                blobs = {item.key: memoryview(await store.read(item)) for item in pointers}
         except BlobUnavailableError as error:
             await check_models_exist(self._context, pointers)
             if is_held:
@@ -114,6 +124,7 @@ class BackupRoutes:
 
     async def _begin_restore(self, request: web.Request) -> web.StreamResponse:
         body = await _read_request(request, messages.RestoreRequest)
+        _check_client_release(request)
         _logger.info("restore_requested", backup_id=body.header.backup_id, caller=request.remote)
         async with self._guard_restore(request, body) as restorer:
             is_needed = await restorer.begin_restore(body)
@@ -121,12 +132,14 @@ class BackupRoutes:
 
     async def _write_blobs(self, request: web.Request) -> web.StreamResponse:
         body = await _read_request(request, messages.BlobBatch)
-        incarnations = await self._restorer.write_blobs(request.match_info["id"], body.blobs)
+        with send_interim_responses(request):
+            incarnations = await self._restorer.write_blobs(request.match_info["id"], body.blobs)
         return await _send_response(request, incarnations)
 
     async def _write_records(self, request: web.Request) -> web.StreamResponse:
         body = await _read_request(request, messages.RecordBatch)
-        pointer = await self._restorer.write_records(request.match_info["id"], body)
+        with send_interim_responses(request):
+            pointer = await self._restorer.write_records(request.match_info["id"], body)
         return await _send_response(request, pointer)
 
     async def _write_entries(self, request: web.Request) -> web.StreamResponse:
@@ -154,6 +167,15 @@ class BackupRoutes:
 
     async def _get_clock(self, request: web.Request) -> web.Response:
         return create_json_response((await read_view(self._context)).clock)
+
+
+def _check_client_release(request: web.Request) -> None:
+    """The client decodes the stored values, and applies the recorded restrictions to them."""
+    if (release := request.headers.get(RELEASE_HEADER, "0.4.0 or earlier")) != VERSION:
+        raise InputError(
+            f"this command has release {release[:20]}, but the node has {VERSION}; back up and "
+            "restore with the nodes' release"
+        )
 
 
 async def _read_request(request: web.Request, body_type: type[BodyT]) -> BodyT:

@@ -42,6 +42,7 @@ from sparsefed.operations.backup.devices import RecordEditor, join_batches
 from sparsefed.operations.backup.messages import (
     BATCH_BYTES,
     RECORD_PAGE_SIZE,
+    RELEASE_PATH,
     BackupContents,
     BackupHeader,
     BackupPart,
@@ -59,10 +60,12 @@ from sparsefed.operations.client import OperatorClient
 from sparsefed.operations.connection import (
     ChangeConflictError,
     ClusterUnavailableError,
+    UnknownRouteError,
 )
 from sparsefed.operations.parallel_requests import post_in_parallel
 from sparsefed.process.output_files import STANDARD_STREAM
 from sparsefed.storage.blobs import BlobPointer
+from sparsefed.version import VERSION
 
 ItemT = TypeVar("ItemT")
 
@@ -97,6 +100,7 @@ def create_backup(
 
     The cluster keeps asking for a backup if `check_directory` returns False.
     """
+    _check_release(client)
     route = f"/v1/backups/{secrets.token_hex(16)}"
     start_version = client.request_binary("PUT", route, None, int)
     saved_configuration = None
@@ -129,6 +133,7 @@ def restore_backup(
     `revoked_keys` has the factory key digests of some `revoked_ids`, which the backup may lack.
     The revocations and restrictions of `directory_pages` apply beside the cluster's own.
     """
+    _check_release(client)
     revoked_ids, changes = set(revoked_ids), dict(setting_changes or {})
     keys = sorted(revoked_keys)
     known_pages = [*directory_pages, *client.list_revocation_pages()]
@@ -228,6 +233,17 @@ def verify_backup(
     for repair in index.repairs:
         report_repair(repair)
     return VerifiedBackup(index, history, editor)
+
+
+def _check_release(client: OperatorClient) -> None:
+    """Raise InputError for nodes that have other formats. Those of this release do so too."""
+    try:
+        client.request("GET", RELEASE_PATH, None, str)
+    except UnknownRouteError as error:
+        raise InputError(
+            f"this command has release {VERSION}, but the node has 0.4.0 or earlier; back up and "
+            "restore with the nodes' release"
+        ) from error
 
 
 def _has_devices(path: Path) -> bool:

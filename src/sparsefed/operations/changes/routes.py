@@ -18,6 +18,7 @@ from sparsefed.operations.changes.messages import (
 )
 from sparsefed.operations.changes.model import request_new_model, request_undo
 from sparsefed.operations.changes.sites import change_site
+from sparsefed.operations.interim_responses import send_interim_responses
 from sparsefed.operations.json_bodies import create_json_response, read_body, read_json_body
 from sparsefed.operations.node import NodeInterface
 
@@ -31,9 +32,10 @@ def list_change_routes(context: CoordinatorContext, node: NodeInterface) -> list
         model = body.manifest, xxhash.xxh3_64_intdigest(body.initial_weights or b"")
         assignments = {"model": model} | assign_settings(body.setting_changes)
         async with guard_change(request, context.metadata, assignments) as guard:
-            is_pending = await request_new_model(
-                context.replace_metadata(guard), body, node.initial_weights_path
-            )
+            with send_interim_responses(request):
+                is_pending = await request_new_model(
+                    context.replace_metadata(guard), body, node.initial_weights_path
+                )
             guard.needs_entry &= not is_pending
         return web.Response(body=msgspec.msgpack.encode(is_pending))
 
@@ -42,7 +44,8 @@ def list_change_routes(context: CoordinatorContext, node: NodeInterface) -> list
         model = "undo", body.observed_model_version
         assignments = {"model": model} | assign_settings(body.setting_changes)
         async with guard_change(request, context.metadata, assignments) as guard:
-            is_pending = await request_undo(context.replace_metadata(guard), body)
+            with send_interim_responses(request):
+                is_pending = await request_undo(context.replace_metadata(guard), body)
             guard.needs_entry &= not is_pending
         return create_json_response(is_pending)
 

@@ -8,6 +8,7 @@ from aiohttp import web
 from sparsefed.coordinator.leader.checkpoint_format import MAXIMUM_CHECKPOINT_BYTES
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.operations.change_guard import guard_change
+from sparsefed.operations.interim_responses import send_interim_responses
 from sparsefed.operations.json_bodies import create_json_response, read_body
 from sparsefed.operations.models.changes import add_model, list_models, remove_model
 from sparsefed.operations.models.messages import MODELS_PATH, AdditionRequest
@@ -26,7 +27,8 @@ def list_registry_routes(context: CoordinatorContext) -> list[web.RouteDef]:
         weights_hash = xxhash.xxh3_64_intdigest(body.initial_weights or b"")
         assignments = {f"models/{name}": (body.manifest, weights_hash, body.setting_changes)}
         async with guard_change(request, context.metadata, assignments) as guard:
-            is_new = await add_model(context.replace_metadata(guard), name, body)
+            with send_interim_responses(request):
+                is_new = await add_model(context.replace_metadata(guard), name, body)
         _logger.info("model_added", name=name, is_new=is_new, caller=request.remote)
         return web.Response(body=msgspec.msgpack.encode(is_new))
 
