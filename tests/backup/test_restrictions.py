@@ -9,8 +9,11 @@ from sparsefed.budget.sites import SiteSettings
 from sparsefed.cli.main import main
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.cluster.config.revocation_files import load_pages
+from sparsefed.coordinator.fleet.keys import SITES_KEY
+from sparsefed.coordinator.fleet.records import Sites
+from sparsefed.coordinator.state.records import encode_value
 from sparsefed.errors import InputError
-from sparsefed.operations.backup.archive import read_archive
+from sparsefed.operations.backup.archive import read_archive, write_archive
 from sparsefed.operations.backup.messages import EntryBatch
 from sparsefed.operations.changes.requests import update_site
 from sparsefed.protocol.widening import WIDENINGS
@@ -212,6 +215,15 @@ def test_setting_that_a_restore_has_dropped_does_not_return(cluster, path, tmp_p
 
     assert cluster.client.get_status().sites == {}
     assert "Oslo" not in repr([p for p in read_archive(later_path) if isinstance(p, EntryBatch)])
+
+
+def test_dropped_setting_in_a_backup_of_release_0_4_0_does_not_return(cluster, path):
+    sites = encode_value(Sites({"Oslo": SiteSettings(paused=True)}))
+    write_archive(path, [*read_archive(path), EntryBatch({SITES_KEY: sites})])
+
+    restore_backup(cluster, path)
+
+    assert cluster.client.get_status().sites == {}
 
 
 def test_file_of_release_0_4_0_applies_until_a_later_change(cluster, path):
