@@ -30,9 +30,10 @@ bss_load_update_period=10
 chan_util_avg_period=20
 """
 STATION_CONFIGURATION = 'network={\nssid="office"\nkey_mgmt=NONE\nscan_freq=5180\n}\n'
-SETUP_SCRIPT = """
+HOSTAPD_COMMAND = "hostapd -B -t -P /run/hostapd.pid -f /run/hostapd.log /run/hostapd.conf"
+SETUP_SCRIPT = f"""
 iw reg set US
-hostapd -B -t -f /run/hostapd.log /run/hostapd.conf
+{HOSTAPD_COMMAND}
 ip address add 192.0.2.1/24 dev wlan0
 ip netns add station
 iw phy phy1 set netns name station
@@ -68,6 +69,20 @@ def has_width(megahertz: int) -> bool:
     return output.count(f"width: {megahertz} MHz") == 2
 
 
+def check_association() -> None:
+    run_shell(f"busybox ping -c1 -W5 {STATION_ADDRESS}")
+    if "AP-STA-DISCONNECTED" in (log := Path("/run/hostapd.log").read_text()):
+        sys.exit(f"{log}{Path('/run/station.log').read_text()}Failed: the station was disconnected")
+
+
+def restart_hostapd() -> None:
+    """It starts with its configured 80 MHz, and with an empty log."""
+    os.kill(int(Path("/run/hostapd.pid").read_text()), signal.SIGTERM)
+    wait_until("hostapd has exited", lambda: not Path("/run/hostapd.pid").exists())
+    Path("/run/hostapd.log").unlink()
+    run_shell(HOSTAPD_COMMAND)
+
+
 def main() -> None:
     Path("/run/hostapd.conf").write_text(HOSTAPD_CONFIGURATION)
     Path("/run/station.conf").write_text(STATION_CONFIGURATION)
@@ -89,15 +104,16 @@ def main() -> None:
             wait_until("the idle channel has 20 MHz", lambda: has_width(20))
             wait_until("the loaded channel has 80 MHz", lambda: has_width(80), True)
             wait_until("the channel is narrow after the load", lambda: has_width(20))
+            check_association()
+            restart_hostapd()
+            wait_until("the channel is narrow after hostapd's restart", lambda: has_width(20))
             wait_until("the channel is wide again", lambda: has_width(80), True)
             agent.send_signal(signal.SIGTERM)
             wait_until("the agent has exited", lambda: agent.poll() == 0, True)
         finally:
             agent.kill()
     wait_until("the channel has the default width", lambda: has_width(20))
-    run_shell(f"busybox ping -c1 -W5 {STATION_ADDRESS}")
-    if "AP-STA-DISCONNECTED" in (log := Path("/run/hostapd.log").read_text()):
-        sys.exit(f"{log}{Path('/run/station.log').read_text()}Failed: the station was disconnected")
+    check_association()
     print("All checks passed.")
 
 
