@@ -4,6 +4,7 @@ import dataclasses
 
 import pytest
 
+from sparsefed.protocol.messages import Action
 from sparsefed.protocol.slack import FULL_SEGMENT_BYTES, compute_download_slack_bytes
 from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
 from tests.device.test_budget_under_faults import MANIFEST, SETTINGS, train_model
@@ -50,8 +51,11 @@ def test_download_may_exceed_the_remainder_of_the_previous_day(
         device.close()
 
     assert device.observer.failures == []
-    reply = next(reply for _, reply in device.observer.exchanges if reply.parts)
-    download_bytes = sum(part.length for part in reply.parts)
+    download_bytes = 0
+    for reply in (reply for _, reply in device.observer.exchanges if reply.parts):
+        download_bytes += sum(part.length for part in reply.parts)
+        if reply.action is not Action.CHECK_IN:  # It is the download's last piece.
+            break
     assert (reply.day, reply.charged_bytes) == (first_reply.day + 1, download_bytes)
     assert download_bytes > 50_000
     assert device.daily_wire_bytes[reply.day] <= daily_bytes

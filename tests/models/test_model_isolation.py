@@ -1,5 +1,7 @@
 """What one model's damage, absence or trainer must not cost another model."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
@@ -157,11 +159,13 @@ def test_download_after_a_night_without_power_leaves_the_other_share(create_flee
     device.time = fleet.window.start
     device.reboot()
     fleet.devices = [device]
+    head = device.trainers["default"].agent.head
+    monkeypatch.setattr(head, "receive_part", Mock(wraps=head.receive_part))
     fleet.run_hours(2)
 
     (record,) = fleet.client.get_device_records([0])
     assert record.ledger.day == device.runner.meter.day == START_TIME // SECONDS_PER_DAY + 1
-    assert 10_000 < sum(part.length for part in record.ledger.transfer.parts) <= 30_000
+    assert 10_000 < sum(len(call.args[1]) for call in head.receive_part.call_args_list) <= 30_000
     # The added model has spent most of its share of the day before.
     assert device.runner.meter._state.split_dated_bytes()[1] < 15_000
 
