@@ -6,6 +6,7 @@ packet and the wide one all, so no result depends on the machine's speed.
 
 import io
 import json
+import os
 import subprocess
 
 import numpy as np
@@ -31,7 +32,7 @@ MANIFEST = create_manifest(ForecasterConfig(15_000, "load", ("load",)))
 INTERVAL, CAPACITY, IDLE_LOAD, BURST_LOAD = 10, 100, 15, 300
 BURST_ROW_COUNT, BURST_FRAME_COUNT = 4, 200
 PAST_ROW_COUNT, ROW_COUNT = 200, 70
-START_TIME = 4 * 10**9  # Old rows would decide no width.
+START_TIME = 4 * 10**9
 RATES = {"narrow": 1_000, "wide": 10**9}  # In bytes per second.
 
 
@@ -63,6 +64,7 @@ class Loop:
         with self._path.open("a") as file:
             print(START_TIME + self.get_uptime(), load, sep=",", file=file)
         self._row += 1
+        os.utime(self._path, (START_TIME + self.get_uptime(),) * 2)
 
     def run(self, is_burst):
         """Return the number of wide rows and of dropped packets, after the past rows."""
@@ -73,7 +75,12 @@ class Loop:
             self.append_row(BURST_LOAD if is_burst[row] else IDLE_LOAD)
         credential = Credential("ap", 0, 128, b"", (), "", 0, 100_000)
         arguments = Agent(credential, MANIFEST, MemoryStorage()), self._path, ReadOptions()
-        host = ForecastHost(*arguments, self._output, width_control=self._control)
+
+        class SimulatedClockHost(ForecastHost):
+            get_uptime = lambda _: self.get_uptime()  # noqa: E731
+            get_wall_time = lambda _: START_TIME + self.get_uptime()  # noqa: E731
+
+        host = SimulatedClockHost(*arguments, self._output, width_control=self._control)
         host.record_widening(self._widening)
         widths = []
         for row in range(PAST_ROW_COUNT, len(is_burst)):

@@ -2,6 +2,7 @@
 
 import io
 import json
+import os
 import time
 
 import pytest
@@ -58,7 +59,8 @@ class Device:
             timestamp = START_TIME + self.uptime
             sample = {"boot_id": "a", "uptime_seconds": self.uptime, "timestamp": timestamp}
             line = json.dumps(sample | {"values": {"load": load}})
-            print(f"{timestamp},{load}" if self._is_csv else line, file=file)
+            print(f"{timestamp},{load}" if self._is_csv else line, file=file, flush=True)
+            os.utime(self._path, (timestamp, timestamp))  # The agent reads a line's age there.
 
     def list_origin_seconds(self):
         lines = map(json.loads, self.output.getvalue().splitlines())
