@@ -46,6 +46,8 @@ _REDUCED_SEGMENT_DAILY_BYTES = 14_000
 _REDUCED_SEGMENT_BYTES = 96
 # A share of this many slacks borrows nothing, so its failures cost the other models nothing.
 _SHARE_SLACK_DIVISOR = 4
+# Two copies of each segment. The rest is for control packets, and a few further retransmissions.
+_RESPONSE_COPY_COUNT = 2.5
 _CONTACT_BYTES = 4_400
 _IPV6_BUDGET_DIVISOR = 10
 _MAXIMUM_IPV6_BYTES = 2_000
@@ -143,7 +145,8 @@ def compute_response_limit(daily_bytes: int, wire_bytes: int) -> int:
     if copy_bytes <= compute_download_slack_bytes(daily_bytes):
         return daily_bytes
     segment_bytes = compute_segment_bytes(daily_bytes)
-    return wire_bytes * segment_bytes // (2 * (segment_bytes + _RETRANSMISSION_HEADER_BYTES))
+    segment_wire_bytes = _RESPONSE_COPY_COUNT * (segment_bytes + _RETRANSMISSION_HEADER_BYTES)
+    return int(wire_bytes * segment_bytes / segment_wire_bytes)
 
 
 def compute_upload_copy_bytes(daily_bytes: int, size: int) -> int:
