@@ -33,3 +33,12 @@ core, on a machine that was overloaded besides. Each overload was twice the capa
 |---|---|---|
 | Peak RSS of `peak_memory.py --column-count=10 --day-count=60 --replace-file`, three runs | 61.3, 61.8, 63.1 MB | 62.0, 62.1, 62.6 MB |
 | Peak of `VmData`, which `RLIMIT_DATA` limits, one run | | 4 MB more: two stacks of 2 MiB |
+
+`tools.closed_loop --seconds 330 --warm-up-seconds 190 --period-seconds 17.3` ran once for each version, with all of its processes on one core of an
+overloaded machine. Four busy processes joined them after 150 s. The first run of the earlier version did not end within 520 s, so its busy
+processes stopped after 420 s in the second.
+
+| Packets dropped | `off` | `reactive` with holds of 1, 4 and 7 s | `forecast` |
+|---|---|---|---|
+| Before | 56% | 35%, 56%, 56% | 35% |
+| After | 56% | 8%, 12%, 12% | 0% |
