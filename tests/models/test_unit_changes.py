@@ -1,5 +1,8 @@
 """A change of the unit reaches it at any model's contact, also at one that then fails."""
 
+import itertools
+import math
+
 import pytest
 
 from sparsefed.device.enrollment.ownership import EnrollmentChanged
@@ -23,7 +26,8 @@ def device(fleet):
 
 
 def stop_default_contacts(device):
-    device.runner._schedule.next_contact += 1e9
+    device.group._default.steps = itertools.repeat(math.inf)
+    device.runner._schedule.next_contact = math.inf
 
 
 def move_device(fleet, device):
