@@ -28,6 +28,8 @@ _FRAME_HEADER = struct.Struct("<Q")
 # etcd's protobuf Record: the type, the CRC of all data so far, and the optional data with its size.
 _VARINT = rb"[\x80-\xff]*[\x00-\x7f]"
 _RECORD_PATTERN = re.compile(rb"(\x08.\x10)%b((?:\x1a%b)?)(.*)" % (_VARINT, _VARINT), re.DOTALL)
+# etcd's snapshot file: the CRC of the data, and the data with its size.
+_SNAPSHOT_PATTERN = re.compile(rb"\x08%b(\x12%b)(.*)" % (_VARINT, _VARINT), re.DOTALL)
 # The checksummed metadata values with ports, in a put or a stored pair: key, size and magic.
 _VALUE_PATTERN = re.compile(
     rb"(cluster/(?:membership|last-backup)).{0,16}?[\x12\x2a](%b)\xc1\x96\x5a\x02" % _VARINT,
@@ -69,6 +71,9 @@ def move_to_free_ports(directory):
         path.write_bytes(replace_ports(path.read_bytes()))
     for path in directory.rglob("membership.json"):
         path.write_bytes(_update_json_checksum(replace_ports(path.read_bytes())))
+    for path in directory.rglob("*.snap"):
+        header, content = _SNAPSHOT_PATTERN.match(replace_ports(path.read_bytes())).groups()
+        path.write_bytes(b"\x08" + _encode_varint(google_crc32c.value(content)) + header + content)
     for path in directory.rglob("*.wal"):
         path.write_bytes(b"".join(_update_log_checksums(replace_ports(path.read_bytes()))))
 
