@@ -21,9 +21,13 @@ split repeat keeps its transfer number, so its rest is not charged again. An upl
 That alone left 10,289 of 9,230 and 20,591 of 20,000 bytes when every frame arrived twice, because the handshake's copies were not counted. The agent now reports them in
 its first check-in. A fixed reserve for them would have cost clean links a quarter of their piece at the smallest budget.
 
+With exactly two copies, 1 of 20 devices on the reordering link still reached 21,073 bytes: the gateway had repeated every segment, and some control packets. The limit
+is now 2.5 copies. Then none of 100 devices exceeded 9,230, 14,000, 20,000 or 30,000 bytes, but the worst reached 13,996 of 14,000. TCP bounds retransmissions only by time, so
+no factor is a proof.
+
 The meter no longer caps its charge once it has seen more copies than the gateway has left room for, so `status` shows such an overrun.
 
-**Cost.** On a clean link, a day that a catch-up fills now moves 2,090 payload bytes of 9,230, 8,370 of 20,000 and 81,779 of 100,000. The earlier limits, by the
+**Cost.** On a clean link, a day that a catch-up fills now moves 1,860 payload bytes of 9,230, 8,283 of 20,000 and 81,389 of 100,000. The earlier limits, by the
 gateway's arithmetic, were about 2,900, 9,250 and 83,400. Regular downloads are below a piece, and cost nothing more. An agent of 0.4.0 starts a new transfer after a split
 repeat, so the ledger, not the wire, counts the rest of it twice.
 
