@@ -110,3 +110,45 @@ def test_removal_during_a_backup_fails_it_with_the_cause(create_fleet, monkeypat
     assert "removed a model during the backup" in fleet.read_error("backup", "--output", path)
     assert not path.exists()
     fleet.read_output("backup", "--output", path)
+
+
+def restore_after_a_second_addition(fleet, device, has_model_in_backup):
+    """Add, remove and add the model, and restore it with its first ID. Return the earlier state."""
+    if has_model_in_backup:
+        fleet.add_model("second", 0.5)
+    path = create_backup(fleet)
+    fleet.add_model("second", 0.5)
+    fleet.run_hours(1)
+    fleet.read_output("remove-model", "second")
+    fleet.add_model("second", 0.5)
+    fleet.run_hours(5)
+    state = read_state(device)
+    restore_cluster(fleet, path)
+    fleet.add_model("second", 0.5)
+    fleet.read_output("pause", "--model", "second")
+    return state
+
+
+@pytest.mark.parametrize("has_model_in_backup", [False, True])
+def test_version_number_outlasts_a_restore_to_an_id_that_was_removed(
+    create_fleet, has_model_in_backup
+):
+    fleet = create_fleet()
+    device = fleet.add_device(second=DriftTrainer)
+    _, version, _ = restore_after_a_second_addition(fleet, device, has_model_in_backup)
+
+    fleet.run_hours(3)
+    assert device.trainers["second"].agent.model_id == 1
+    assert (restored_version := read_state(device)[1]) > version > 0
+    device.reboot()
+    fleet.run_hours(1)
+    assert read_state(device)[1] == restored_version
+
+
+@pytest.mark.xfail(strict=True, reason="the device takes the new model for the removed one")
+def test_residual_continues_in_a_model_that_gets_a_removed_id_after_a_restore(create_fleet):
+    fleet = create_fleet()
+    device = fleet.add_device(second=DriftTrainer)
+    state = restore_after_a_second_addition(fleet, device, has_model_in_backup=False)
+
+    assert_state_continues(fleet, device, state)

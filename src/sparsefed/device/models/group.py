@@ -33,14 +33,11 @@ from sparsefed.device.models.added_model import (
     ModelProvider,
     get_state_directory,
     list_state_directories,
-    open_added_agent,
 )
 from sparsefed.device.models.inactive_state import InactiveState
 from sparsefed.device.models.peers import Peers
-from sparsefed.device.observer import Observer
 from sparsefed.device.runner import Runner, generate_steps
 from sparsefed.device.state.state_files import load_record, overwrite_record
-from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.messages import DEFAULT_MODEL_ID, CheckIn, Reply
 from sparsefed.protocol.models import (
@@ -180,15 +177,12 @@ class ModelGroup(Peers):
             return versions
         models = (task.model for task in self._added.values() if task.model)
         agents = {get_state_directory(directory, item.announcement): item.agent for item in models}
-        for model in InactiveState(directory, (), ()).list_models():
+        inactive = InactiveState(directory, (), ())
+        for model in inactive.list_models():
             if (path := get_state_directory(directory, model)) in agents:
                 versions[path.name] = agents[path].get_next_version()
-                continue
-            with (
-                suppress(OSError, InputError),
-                open_added_agent(model, directory, self._agent.credential, Observer()) as agent,
-            ):
-                versions[path.name] = agent.get_next_version()
+            elif version := inactive.read_next_version(model, self._agent.credential):
+                versions[path.name] = version
         return versions
 
     def needs_connection(self) -> bool:
@@ -309,6 +303,7 @@ class ModelGroup(Peers):
         gc.collect()  # A closed model has reference cycles, and large arrays.
         try:
             inactive.reactivate_model(announcement)
+            inactive.continue_version_number(announcement, credential)
             observer = provider.create_observer(announcement)
             model = AddedModel(announcement, directory, credential, provider, observer, self._host)
         except Exception as error:

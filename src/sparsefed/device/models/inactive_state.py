@@ -7,11 +7,20 @@ directory stays until the cluster reports its model as removed.
 import logging
 import re
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
-from sparsefed.device.models.added_model import get_state_directory, list_state_directories
-from sparsefed.device.state.storage import delete_state_directory
+from sparsefed.device.models.added_model import (
+    get_state_directory,
+    list_state_directories,
+    open_added_agent,
+)
+from sparsefed.device.observer import Observer
+from sparsefed.device.state.epochs import EpochStore
+from sparsefed.device.state.storage import DirectoryStorage, delete_state_directory
+from sparsefed.errors import InputError
 from sparsefed.files import sync_parent_directory
+from sparsefed.protocol.credentials import Credential
 from sparsefed.protocol.models import MODEL_NAME_PATTERN, AnnouncedModel, RemovedModel
 
 _DIRECTORY_NAME = re.compile(rf"([0-9]+)-({MODEL_NAME_PATTERN})")
@@ -50,6 +59,25 @@ class InactiveState:
                 get_state_directory(self._directory, other).rename(path)
                 sync_parent_directory(path)
                 return
+
+    def continue_version_number(self, model: AnnouncedModel, credential: Credential) -> None:
+        """Raise the version of `model` above those of its name under other IDs. Raise OSError."""
+        others = (other for other in self.list_models() if other.name == model.name)
+        version = max((self.read_next_version(other, credential) for other in others), default=0)
+        if version and 0 < self.read_next_version(model, credential) < version:
+            storage = DirectoryStorage(get_state_directory(self._directory, model))
+            epochs = EpochStore(storage, Observer())
+            epochs.load()
+            epochs.set_version_offset(version)
+
+    def read_next_version(self, model: AnnouncedModel, credential: Credential) -> int:
+        """Return `Agent.get_next_version` of a closed `model`, or 0 if its files are unusable."""
+        with (
+            suppress(OSError, InputError),
+            open_added_agent(model, self._directory, credential, Observer()) as agent,
+        ):
+            return agent.get_next_version()
+        return 0
 
     def list_models(self) -> list[AnnouncedModel]:
         """Return them without a share, the highest ID first."""
