@@ -36,6 +36,8 @@ the matching entry, under "Rules and constants in 0.4.0". [`bugs/`](bugs) has on
 
 ## Telemetry and the width
 
+- [The age of a load](load-clock.md)
+- [What runs at which priority in the agent](process-priorities.md)
 - [A contract instead of inference](sample-contract.md)
 - [From counters to a width](width-decision.md)
 - [One telemetry reader](telemetry-reader.md)
@@ -80,6 +82,7 @@ the matching entry, under "Rules and constants in 0.4.0". [`bugs/`](bugs) has on
 
 ## Storage and nodes
 
+- [One table for the kinds of blobs](blob-kinds.md)
 - [The processes of a node](node-processes.md)
 - [A node's life cycle](node-life-cycle.md)
 - [A file per segment, or a log](segment-storage.md)
@@ -114,6 +117,7 @@ the matching entry, under "Rules and constants in 0.4.0". [`bugs/`](bugs) has on
 
 ## Operation
 
+- [Restrictions that outlast a restore](restrictions.md)
 - [Privacy that holds against the coordinator](privacy.md)
 - [Control groups and their intervals](impact.md)
 - [The operator interface](operator-interface.md)
