@@ -474,3 +474,27 @@ def test_each_row_of_a_backlog_has_a_line_although_later_rows_remove_it(tmp_path
     rows = [(device.time + INTERVAL * (row + 1), load) for row, load in enumerate(loads)]
     append_text(device, format_rows(rows))
     assert device.poll() == [time for time, _ in rows]
+
+
+@pytest.mark.parametrize("is_unlinked", [False, True])
+@pytest.mark.parametrize("row_count", [8, 40])
+def test_copy_of_the_previous_export_repeats_no_row(tmp_path, is_unlinked, row_count):
+    device = AccessPoint(tmp_path, row_count)
+    for load in range(20, 23):
+        device.path.with_suffix(".csv.1").write_text(device.path.read_text())
+        if is_unlinked:
+            device.path.unlink()
+        device.time += INTERVAL
+        device.loads[device.time] = load
+        device.path.write_text(HEADER + format_rows([*device.loads.items()][-row_count:]))
+        assert device.poll() + device.poll() == [device.time]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file starts as an export does")
+def test_remote_logger_that_restarts_without_a_clock_loses_no_line(device):
+    rows = [(INTERVAL * row, 50 + row % 3) for row in range(20)]
+    device.path.write_text(HEADER + format_rows(rows[:-1]))
+    origins = device.poll()
+    device.uptime += INTERVAL
+    append_text(device, format_rows(rows[-1:]))
+    assert origins + device.poll() == [time for time, _ in rows]

@@ -56,6 +56,8 @@ class LineFollower:
         self._start: FileStart | None = FileStart.REPLACED
         self._batch_bytes = MAXIMUM_LINE_LENGTH
         self._rotated_identity = self._read_rotated_identity()
+        # A copy in `<path>.1` does not show that `path` continues it, as a rename does.
+        self._is_copy_open = False
         for candidate in (path, self._rotated_path):
             with suppress(OSError):
                 self._open_file(candidate)
@@ -81,10 +83,14 @@ class LineFollower:
             is_rotated = self.position.offset and self._is_open_file(self._rotated_path)
             # After two rotations, `<path>.1` is a file that has not been open.
             is_skipped = self._open_new_rotated_file()
+            if is_skipped and self.position.offset and self._has_position(self.position):
+                self._is_copy_open = True
+                continue
             if not is_skipped:
                 self._open_file(self._path)
-            self._start = FileStart.ROTATED if is_rotated or is_skipped else FileStart.REPLACED
-            self.position = Position()
+            is_continued = (is_rotated or is_skipped) and not self._is_copy_open
+            self._start = FileStart.ROTATED if is_continued else FileStart.REPLACED
+            self.position, self._is_copy_open = Position(), False
 
     def _read_rotated_identity(self) -> tuple[int, bytes] | None:
         """Return the inode number of `<path>.1`, which can be reused, and its first bytes."""
@@ -141,7 +147,9 @@ class LineFollower:
             # The size alone would miss a truncated file that has grown past the offset again.
             if zlib.crc32(signature) != self.position.checksum:
                 # `copytruncate` leaves the unread lines in `<path>.1`.
-                if not (self._open_new_rotated_file() and self._has_position(self.position)):
+                is_copied = self._open_new_rotated_file()
+                self._is_copy_open |= is_copied
+                if not (is_copied and self._has_position(self.position)):
                     self.position, self._start = Position(), FileStart.REPLACED
                 continue
             data = trim_partial_line(data[: self._batch_bytes]) or trim_partial_line(data)
