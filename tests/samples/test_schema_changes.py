@@ -110,3 +110,15 @@ def test_stream_without_a_clock_continues_its_dates():
     )
     samples = QueuedSamples(range(50, 52), 0, load=1.0)
     assert read_source(samples, storage, "load", "clients")[1] == [dates[-1] + 60, dates[-1] + 120]
+
+
+@pytest.mark.parametrize("step", [1, 0.25], ids=["one sample for each row", "open row"])
+def test_row_from_before_a_backward_step_is_not_forecast_again(tmp_path, step):
+    rows = [step * index for index in range(round(40.5 / step))]
+    text = format_samples(x for x in rows if x < 30)
+    text += format_samples((x for x in rows if x >= 30), offset := START_TIME - 1_200)
+    (path := tmp_path / "samples").write_text(text)
+    _, dates = read_source(SampleFile(path), storage := MemoryStorage(), "load")
+    assert read_source(SampleFile(path), storage, "load", "clients")[1] == []
+    path.write_text(text + format_samples((rows[-1] + x for x in rows[1:] if x <= 1), offset))
+    assert read_source(SampleFile(path), storage, "load", "clients")[1] == [dates[-1] + 60]

@@ -174,9 +174,13 @@ class SampledRows(RowSource):
             is_new_boot = has_all_boots and not is_known_boot
             return self._state.row_time is None and not (is_last_boot or is_new_boot)
         is_repeat = sample.uptime_seconds <= last.uptime_seconds if is_last_boot else is_known_boot
-        # The clock has been set back since.
+        offset = sample.timestamp - sample.uptime_seconds
+        if not is_repeat or abs(offset - last.offset_seconds) <= _STEP_TOLERANCE_SECONDS:
+            return False
+        # The clock has been set back since if the sample is dated after the newest row.
         last_time = last.uptime_seconds + last.offset_seconds
-        return is_repeat and sample.timestamp > last_time + self.interval_seconds
+        end_time = min(last_time, self._state.merge_end_time or last_time)
+        return sample.timestamp > end_time + (1 - _JITTER_SHARE) * self.interval_seconds
 
     def _accept_sample(self, sample: Sample) -> float | None:
         """Return the seconds since the previous sample, NaN in a new boot, or None to skip it."""
