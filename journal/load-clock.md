@@ -26,7 +26,9 @@ The last is `LoadClock`. Its remaining error is the safer one: a link that widen
 | What a reboot keeps | Nothing. A device without a real-time clock may resume at about the time of its last write, so a surge from three weeks ago would look a minute old |
 | Samples faster than time | The clock advances, so the lines of a backlog equal those of live rows. Jitter must not advance it, because each late sample and its punctual successor would shorten the hold |
 | A forward step in a CSV file | The gap is cut to the time that has passed |
+| A collector whose clock drifts | Up to 500 ppm of each gap is [no delay](bugs/collector-drift-counts-as-delay.md) |
 | The link during a backlog | It stays as it is for up to 10 minutes, unless the source is live and the loads are present. A first start has no width to keep, and sets the default |
 
 The property-based test found that a stored open row of an earlier boot removed the hold of `--default-width wide`, and that every line that arrived
-alone counted as punctual. Now its date must be wrong by as much as a time zone's, or its source must have had another clock before.
+alone counted as punctual. Now its source must have had another clock before. An exception for the dates of other time zones
+[let a sample from hours ago widen the link](bugs/single-old-sample-widens-the-link.md).

@@ -47,7 +47,8 @@ class Device:
         hook.chmod(0o755)
         enrollment = enroll_device(cluster, directory / self.name, 128)
         self.command = [*SPARSEFED, "device", enrollment, "--capacity", 100, "--on-change", hook]
-        self._start_time = time.time() // INTERVAL * INTERVAL - 40 * INTERVAL
+        # A sample that is dated ahead is present at its arrival, however slowly the agent starts.
+        self._start_time = time.time() // INTERVAL * INTERVAL + 40 * INTERVAL
 
     def start_agent(self, *options):
         return start_process(*self.command, "--samples", "-", *options, stdin=subprocess.PIPE)

@@ -1,7 +1,9 @@
 """Each source gives the width of `docs/width.md` through backlogs, stalls, restarts and steps."""
 
 from dataclasses import replace
+from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from hypothesis import HealthCheck, example, given, settings
 from hypothesis import strategies as st
@@ -173,3 +175,34 @@ def test_overload_that_the_cleaner_clips_in_a_backlog_is_wide(tmp_path):
     device.flush_buffer()
     device.run_agent()
     assert [line["width"] for line in device.list_lines()[29:32]] == ["narrow", "wide", "wide"]
+
+
+@pytest.mark.parametrize("device_type", [SampleFileDevice, SampleStreamDevice])
+def test_single_first_sample_that_is_hours_old_is_not_present(tmp_path, device_type):
+    device = device_type(tmp_path)
+    device.start_first_agent()
+    device.stall_collector([HIGH], 36)
+
+
+def test_drift_of_the_collector_does_not_accumulate_as_a_delay():
+    """Both clocks agree at first, and the collector's then loses 100 ppm for a week."""
+    host = SimpleNamespace(get_uptime=lambda: uptime, get_wall_time=lambda: START_TIME + uptime)
+    uptime = 0
+    clock = load_clock.LoadClock(host, None)
+    for index in range(2_016):
+        uptime, gap = 1.0001 * INTERVAL * index, INTERVAL if index else np.nan
+        clock.record_empty_read()
+        timestamps = np.array([START_TIME + INTERVAL * index])
+        [time] = clock.date_samples(np.array([gap], float), timestamps, None)
+        assert clock.get_time() - time < 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals an error of the clock")
+def test_constant_delay_from_the_first_sample_on_is_not_present(tmp_path):
+    device = SampleFileDevice(tmp_path)
+    device.start_first_agent()
+    for load in [LOW] * 3 + [HIGH]:
+        device.advance_time(INTERVAL)
+        line = device.format_line(device.time - 4 * INTERVAL, load)
+        device.write_text(line + "\n")
+        assert device.run_agent() == {"narrow"}

@@ -4,11 +4,11 @@ Theory of operation. The clock is the agent's uptime plus an offset. A source gi
 its samples, so only the age of the newest one must be found. Its date alone does not give that,
 because either wall clock may be wrong.
 
-A source is live once a sample has arrived on time: with the agent's date, as long after the
-previous one as its gap says, or alone with the date of another time zone. From then on the gaps
-date each sample, so a late one is old. A lasting delay counts as an error of the source's clock,
-unless that clock has agreed with the agent's. Until a source is live, a sample is as old as its
-date and its file.
+A source is live once a sample has arrived on time: with the agent's date, or as long after the
+previous one as its gap says. From then on the gaps date each sample, so a late one is old. A
+lasting delay counts as an error of the source's clock, unless that clock has agreed with the
+agent's. Then only as much counts as a drift can explain. Until a source is live, a sample is as old
+as its date and its file.
 
 Samples that arrive faster than time passes prove that the earlier ones were older. The offset then
 grows, so a backlog has the widths of live rows. The state is valid until a reboot.
@@ -31,7 +31,7 @@ UNKNOWN_TIME = -1e9
 MAXIMUM_ZONE_SECONDS = 15 * SECONDS_PER_HOUR  # Covers local times that are read as UTC.
 
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
-_MINIMUM_ZONE_SECONDS = 0.9 * SECONDS_PER_HOUR
+_MAXIMUM_DRIFT_SHARE = 5e-4  # The largest frequency error that NTP corrects.
 _TOLERANCE_SECONDS = 2.0  # A timestamp can have whole seconds, and a poll comes once a second.
 _PACE_TOLERANCE_SHARE = 0.25
 
@@ -128,11 +128,12 @@ class LoadClock:
                 gaps[index] = max(
                     gaps[index] + age - write_age, min(gaps[index], state.gap_seconds)
                 )
+            age -= _MAXIMUM_DRIFT_SHARE * float(gaps.sum())
             if state.has_agent_dates and has_date:
                 age = min(age, date_age)
             elif is_paced:
                 age = 0.0
-        elif is_paced or (is_alone and self._may_have_other_clock(date_age)):
+        elif is_paced or (is_alone and state.is_live and not state.has_agent_dates):
             age, state.is_live = 0.0, True
         else:
             age = 0.0 if is_last or is_continued else -UNKNOWN_TIME
@@ -147,12 +148,6 @@ class LoadClock:
         state.sample_time = state.uptime_seconds + state.offset_seconds - age
         state.gap_seconds = float(gaps[-1]) or state.gap_seconds
         return np.asarray(state.sample_time - (span - gaps.cumsum()))
-
-    def _may_have_other_clock(self, date_age: float) -> bool:
-        """Return whether `date_age` is more likely the error of a clock than a delay."""
-        if self.state.is_live:
-            return not self.state.has_agent_dates
-        return _MINIMUM_ZONE_SECONDS <= date_age < MAXIMUM_ZONE_SECONDS
 
 
 def has_real_pace(gap_seconds: float, elapsed_seconds: float) -> bool:
