@@ -1,6 +1,7 @@
 """A device gives up a running model only for one that its program can run."""
 
 import shutil
+import weakref
 
 import numpy as np
 import pytest
@@ -72,6 +73,66 @@ def test_added_model_moves_only_to_a_manifest_that_its_trainer_accepts(create_fl
     fleet.run_hours(6)
     assert device.trainers["second"].agent.manifest == manifest
     assert device.trainers["second"].call_count > 0
+
+
+def test_trainer_with_an_exclusive_resource_moves_to_an_accepted_manifest(create_fleet):
+    holders, agents = weakref.WeakSet(), []
+
+    class ExclusiveTrainer(FixedSizeTrainer):
+        def __init__(self, agent):
+            if holders:
+                raise OSError("address already in use")
+            super().__init__(agent)
+            holders.add(self)
+            agents.append(agent)
+
+    def create_trainer(agent):
+        device.trainers.pop("second", None)  # The program keeps no reference to its trainer.
+        return ExclusiveTrainer(agent)
+
+    fleet = create_fleet()
+    device = fleet.add_device(second=create_trainer)
+    fleet.add_model("second", 0.5)
+    fleet.run_hours(4)
+    replace_model(fleet, create_manifest(80), "--model", "second")
+    fleet.run_hours(2)
+    assert agents[-1].model.is_trained
+
+    replace_model(fleet, manifest := create_manifest(48, seed=1), "--model", "second")
+    fleet.run_hours(4)
+    assert agents[-1].manifest == manifest
+
+
+def test_factory_may_support_only_the_new_manifest(create_fleet):
+    """It reads a module file, which the operator replaces while the program runs."""
+    module_sides, trained_manifests = [48], []
+
+    class ModuleFileTrainer(DriftTrainer):
+        def set_manifest(self, manifest):
+            if manifest.parameter_count != module_sides[-1] ** 2:
+                raise sparsefed.InputError("the manifest has another size")
+
+        def train(self, *arguments):
+            trained_manifests.append(self.agent.manifest)
+            return super().train(*arguments)
+
+    fleet = create_fleet()
+    fleet.add_device(second=ModuleFileTrainer)
+    fleet.add_model("second", 0.5)
+    fleet.run_hours(4)
+    module_sides.append(80)  # The factory now fails for the old and for the offered manifest.
+    replace_model(fleet, create_manifest(56), "--model", "second")
+    fleet.run_hours(2)
+    module_sides.append(48)
+    trained_manifests.clear()
+    fleet.read_output("replace-model", "--undo", "--model", "second")
+    fleet.run_hours(4)
+    assert set(trained_manifests) == {create_manifest(48)}
+
+    module_sides.append(80)
+    replace_model(fleet, manifest := create_manifest(80), "--model", "second")
+    fleet.run_hours(6)
+    assert trained_manifests[-1] == manifest
 
 
 def test_initial_weights_of_an_added_model_need_a_confirmed_digest(tmp_path):

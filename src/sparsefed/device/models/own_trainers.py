@@ -4,6 +4,8 @@ The agent's thread waits for each call, and polls the hosts meanwhile. It also e
 trainer's `should_continue`, so no host or state is ever used by two threads.
 """
 
+import gc
+import logging
 import math
 import queue
 import threading
@@ -28,6 +30,8 @@ _POLL_SECONDS = 0.25
 TIMEOUT_SECONDS = 2.0
 """How much longer a call may take once the default model's contact is late."""
 
+_logger = logging.getLogger(__name__)
+
 
 class TrainerTimeoutError(Exception):
     """The call may still be running. The trainer gets no other until it has returned."""
@@ -40,6 +44,7 @@ class OwnTrainers(ModelProvider):
         self._factories = dict(factories)
         self._host = host
         self._threads: dict[str, _TrainerThread] = {}
+        self._trainers: dict[str, _ThreadedTrainer] = {}
 
     def has_model(self, name: str) -> bool:
         return name in self._factories
@@ -48,8 +53,13 @@ class OwnTrainers(ModelProvider):
         if name not in self._threads:
             self._threads[name] = _TrainerThread(name, self._host, peers)
         thread = self._threads[name]
-        trainer = _ThreadedTrainer(self._factories[name], agent, thread)
+        trainer = _ThreadedTrainer(self._factories[name], agent, thread, self._host)
+        self._trainers[name] = trainer
         return cast(Trainer, trainer), _TrainerHost(self._host, trainer, thread)
+
+    def close_model(self, name: str) -> None:
+        """The transport can still refer to the model's host, and through it to the trainer."""
+        self._trainers.pop(name).release_trainer()
 
 
 class _TrainerThread:
@@ -123,24 +133,50 @@ def _set_result(result: Future[Any], function: Callable[[], Any]) -> None:
 class _ThreadedTrainer:
     """It has the optional methods of the trainer that `factory` returns."""
 
-    def __init__(self, factory: TrainerFactory, agent: Agent, thread: _TrainerThread) -> None:
+    def __init__(
+        self, factory: TrainerFactory, agent: Agent, thread: _TrainerThread, host: Host
+    ) -> None:
         self._factory = factory
         self._agent = agent
         self._thread = thread
+        self._idle_trainer = IdleProgram(host)
         self._trainer: Trainer = thread.call(partial(self._create_trainer, agent))
 
-    def probe_manifest(self, manifest: Manifest) -> None:
-        """Raise the error with which the program fails to create a trainer for `manifest`."""
-        self._thread.call(partial(self._create_probe, manifest))
+    @property
+    def is_released(self) -> bool:
+        return self._trainer is self._idle_trainer
 
-    def _create_probe(self, manifest: Manifest) -> None:
-        agent = self._agent
+    def probe_manifest(self, manifest: Manifest) -> str | None:
+        """Return the error with which the program fails to create a trainer for `manifest`."""
+        return cast(str | None, self._thread.call(partial(self._create_probe, manifest)))
+
+    def release_trainer(self) -> None:
+        self._trainer = self._idle_trainer
+
+    def recreate_trainer(self) -> None:
+        self._thread.call(self._recreate_trainer)
+
+    def _create_probe(self, manifest: Manifest) -> str | None:
+        """Only one trainer exists at a time, because it may hold a port, a lock or much memory."""
+        agent, message = self._agent, None
+        self.release_trainer()
+        gc.collect()
         try:
             self._create_trainer(
                 Agent(agent.credential, manifest, MemoryStorage(), model_id=agent.model_id)
             )
-        finally:  # The program may use the agent and the trainer of the factory's last call.
-            self._trainer = self._create_trainer(agent)
+        except Exception as error:
+            message = repr(error)  # The traceback would keep the trainer alive.
+        self._recreate_trainer()  # The program may use the agent of the factory's last call.
+        return message
+
+    def _recreate_trainer(self) -> None:
+        """A failure refuses no manifest: the factory may already support only the new one."""
+        gc.collect()
+        try:
+            self._trainer = self._create_trainer(self._agent)
+        except Exception as error:
+            _logger.warning("cannot recreate the trainer of the old model: %s", repr(error))
 
     def _create_trainer(self, agent: Agent) -> Trainer:
         trainer = self._factory(agent)
@@ -171,18 +207,25 @@ class _TrainerHost(IdleProgram):
         self._thread = thread
         self._refused_manifest: Manifest | None = None
         self._refusal_message, self._next_probe_uptime = "", -math.inf
+        self._next_creation_uptime = -math.inf
 
     def has_training_data(self) -> bool:
-        has_data = getattr(self._trainer, "has_training_data", lambda: True)
-        return not self._thread.is_blocked and bool(has_data())
+        if self._thread.is_blocked:
+            return False
+        if self._trainer.is_released and self.get_uptime() >= self._next_creation_uptime:
+            self._next_creation_uptime = self.get_uptime() + REOPEN_SECONDS
+            self._trainer.recreate_trainer()
+        return bool(getattr(self._trainer, "has_training_data", lambda: True)())
 
     def check_model(self, manifest: Manifest) -> None:
         """A refusal is cached, because each probe recreates the running trainer."""
         if manifest != self._refused_manifest or self.get_uptime() >= self._next_probe_uptime:
             try:
-                self._trainer.probe_manifest(manifest)
+                message = self._trainer.probe_manifest(manifest)
+            except TrainerTimeoutError as error:
+                message = repr(error)
+            if message is None:
                 return
-            except Exception as error:
-                self._refused_manifest, self._refusal_message = manifest, repr(error)
-                self._next_probe_uptime = self.get_uptime() + REOPEN_SECONDS
+            self._refused_manifest, self._refusal_message = manifest, message
+            self._next_probe_uptime = self.get_uptime() + REOPEN_SECONDS
         raise InputError(f"its trainer cannot start: {self._refusal_message}")
