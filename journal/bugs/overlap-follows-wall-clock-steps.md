@@ -14,6 +14,7 @@ Only an overlap that this cluster has set moves (`follows_clock`). Moving all wa
 every overlap for open, and the correction would add 57 years to it. Storing cluster times was rejected too: files and backups outlive the cluster's clock.
 
 **Cost.** One optional field. A step that moves an overlap makes `status` ask for a new backup. An overlap from a file, a backup or 0.4.0 keeps its time
-in UTC, so a wrong step past it ends it until `--overlap-only`.
+in UTC, so a wrong step past it ends it until `--overlap-only`. That is still open, with an expected failure: such a step looks like the correction
+of a clock that was behind. Moving the overlap, or reopening it at the step back, would then accept a retired secret after its end.
 
 **Test.** `tests/coordinator/test_clock_steps.py`.

@@ -85,6 +85,20 @@ async def test_overlap_from_a_file_keeps_its_time_in_utc(machine, tmp_path, rema
     assert await machine.get_remaining_seconds() == max(remaining_seconds, 0)
 
 
+@pytest.mark.xfail(strict=True, reason="a wrong step past its end looks like a correction")
+async def test_carried_overlap_outlasts_a_corrected_step(machine):
+    """A restore and the upgrade from 0.4.0 leave an overlap without `follows_clock`."""
+    await machine.synchronize_clock()
+    secrets = await cluster_secrets.rotate_secret(machine.context, b"next", 30 * DAY)
+    value = encode_value(cluster_secrets.detach_overlaps(secrets))
+    await machine.context.metadata.transact({}, {SECRETS_KEY: value})
+
+    await machine.synchronize_clock(365 * DAY, elapsed_seconds=40)
+    await machine.synchronize_clock()
+
+    assert await machine.get_remaining_seconds() == 30 * DAY - 40
+
+
 async def test_first_backup_is_due_a_day_after_the_first_exact_time(machine):
     state = ConfigurationState(0, (), 0, b"", {})
     node = Mock(read_configuration_state=AsyncMock(return_value=state))
