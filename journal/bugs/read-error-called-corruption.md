@@ -14,6 +14,9 @@ the node with its path. Each message that asks for a new data directory says to 
 
 A second check of the same file was rejected, because an intermittent fault can fail both.
 
+A model that read the fix found that EMFILE, ENFILE and ENOMEM counted toward the three passes, so load could stop an intact node. They no longer count. The
+refusal of an edited node list and the help of `restore` also lacked the advice to keep the directory.
+
 **Cost.** Damage that only SQLite's page structure shows takes one more start before the advice. A failed start needs temporary space for the database.
 
 **Test.** `tests/cluster/test_read_errors.py`.

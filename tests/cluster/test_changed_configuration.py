@@ -46,7 +46,8 @@ def test_edited_node_list_is_refused(tmp_path, node_count, edit_nodes, expected)
     publish_version(cluster)
 
     save_config(replace(cluster.config, nodes=edit_nodes(cluster.config.nodes)))
-    assert expected in read_exit_error(cluster.nodes["node0"])
+    assert expected in (message := read_exit_error(cluster.nodes["node0"]))
+    assert "keep the old one" in message
 
     save_config(cluster.config)
     check_version_is_kept(cluster)

@@ -1,6 +1,8 @@
 """An I/O error proves no damage, so a single node must not advise a restore after one."""
 
 import asyncio
+import errno
+import os
 import shutil
 import sqlite3
 from unittest import mock
@@ -11,6 +13,7 @@ from sparsefed.cluster.node.single_copy import refuse_corrupt_database, report_c
 from sparsefed.cluster.services import blob_maintenance
 from sparsefed.errors import InputError
 from sparsefed.storage import sqlite_database
+from sparsefed.storage.blob_directory import BlobDirectory
 from sparsefed.storage.metadata import CorruptMetadataError
 from sparsefed.storage.sqlite_store import SqliteStore
 from tests.support.coordinator_harness import CoordinatorHarness
@@ -93,3 +96,26 @@ async def test_node_stops_if_a_blob_stays_unreadable(node, monkeypatch):
     await metadata.close()
     node.stop_with_error.assert_called_once()
     assert_advises_no_restore(node.stop_with_error.call_args.args[0], path)
+
+
+@pytest.mark.parametrize("error_number", [errno.EMFILE, errno.ENFILE, errno.ENOMEM])
+@pytest.mark.parametrize("is_listing", [False, True])
+async def test_exhausted_resources_do_not_stop_the_node(
+    node, monkeypatch, error_number, is_listing
+):
+    metadata = SqliteStore(node.sqlite_path)
+    failure = mock.Mock(side_effect=OSError(error_number, os.strerror(error_number)))
+    sleep = mock.AsyncMock(side_effect=[None, None, None, asyncio.CancelledError])
+
+    with monkeypatch.context() as patch:
+        patch.setattr(asyncio, "sleep", sleep)
+        if is_listing:
+            patch.setattr(BlobDirectory, "list_keys", failure)
+        else:
+            patch.setattr(BlobDirectory, "get_path", lambda *_: mock.Mock(open=failure))
+        with pytest.raises(asyncio.CancelledError):
+            await blob_maintenance.maintain_local_blobs(node, metadata)
+
+    await metadata.close()
+    assert failure.call_count == 4
+    node.stop_with_error.assert_not_called()

@@ -1,6 +1,7 @@
 """Periodically repairs and verifies a node's blobs, and deletes the expired ones."""
 
 import asyncio
+import errno
 import time
 from contextlib import suppress
 from functools import partial
@@ -38,6 +39,7 @@ _LISTED_BLOBS_PER_SECOND = 100
 _LISTED_LOCAL_BLOBS_PER_SECOND = 500  # A single node has no watch that starts a pass earlier.
 _RETRY_SECONDS = 0.5
 _MAXIMUM_FAILED_PASS_COUNT = 3
+_RESOURCE_ERROR_NUMBERS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 
 _logger = structlog.get_logger()
 
@@ -81,9 +83,16 @@ async def maintain_local_blobs(node: Node, metadata: MetadataStore) -> None:
             _logger.warning("blob_check_failed", error=str(error))
         except (BlobUnavailableError, OSError) as error:
             _logger.warning("blob_check_failed", error=str(error))
-            if (failed_pass_count := failed_pass_count + 1) >= _MAXIMUM_FAILED_PASS_COUNT:
+            failed_pass_count += not _is_resource_error(error)
+            if failed_pass_count >= _MAXIMUM_FAILED_PASS_COUNT:
                 report_read_failure(node, error)
         await asyncio.sleep(seconds)
+
+
+def _is_resource_error(error: Exception) -> bool:
+    """A lack of file descriptors or memory follows the load, and says nothing about the disk."""
+    cause = error.__cause__ if isinstance(error, BlobUnavailableError) else error
+    return isinstance(cause, OSError) and cause.errno in _RESOURCE_ERROR_NUMBERS
 
 
 def _compute_scrub_time(directory: BlobDirectory) -> float:

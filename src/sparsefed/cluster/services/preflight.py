@@ -102,7 +102,8 @@ def _check_topology(node: Node) -> None:
             raise InputError(
                 f"{path} holds the data of {owner}, but [[nodes]] in {CONFIG_FILE_NAME} lists "
                 f"{len(config.nodes)}. Undo the edit. To change between one node and several, "
-                "use 'sparsefed backup' and 'sparsefed restore'"
+                "use 'sparsefed backup' and 'sparsefed restore' with a new data directory, but "
+                "keep the old one"
             )
     if problem := describe_refused_edit(node.config, membership):
         raise InputError(problem)
