@@ -23,6 +23,7 @@ from sparsefed.protocol.slack import (
     compute_margin_bytes,
     compute_reset_bytes,
     compute_response_limit,
+    compute_upload_copy_bytes,
 )
 
 # For the codec's excess over a fixed number of bits per index, and the overhead of split responses.
@@ -42,23 +43,39 @@ def compute_download_capacity(daily_bytes: int, share: float) -> float:
     return (size - compute_split_overhead_bytes(expansion)) / expansion
 
 
+def compute_manifest_capacity(daily_bytes: int, share: float) -> float:
+    """Return the bytes of the largest manifest, which cannot be split over responses."""
+    capacity_bytes = compute_download_capacity(daily_bytes, share)
+    wire_bytes = int(capacity_bytes * compute_payload_expansion(daily_bytes))
+    wire_bytes += compute_download_slack_bytes(daily_bytes)
+    return min(capacity_bytes, compute_response_limit(daily_bytes, wire_bytes))
+
+
+def compute_private_contact_bytes(daily_bytes: int, upload_bytes: int) -> int:
+    """Return the room that the meter needs for a randomized update, which cannot be trimmed."""
+    expansion = compute_payload_expansion(daily_bytes, is_gateway=False)
+    size = math.ceil(compute_contact_bytes(upload_bytes, expansion))
+    size += compute_upload_copy_bytes(daily_bytes, upload_bytes) + compute_ipv6_bytes(daily_bytes)
+    return size + compute_download_slack_bytes(daily_bytes, is_gateway=False)
+
+
 def is_contact_affordable(
     plan: Plan, download_bytes: float, manifest_bytes: int, daily_bytes: int
 ) -> bool:
     """Return whether the share of `daily_bytes` pays for a download and an update.
 
-    On another day it must pay for `manifest_bytes`, which cannot be split over responses.
+    On another day it must pay for `manifest_bytes`.
     """
-    capacity_bytes = compute_download_capacity(daily_bytes, plan.budget_share)
-    wire_bytes = int(capacity_bytes * compute_payload_expansion(daily_bytes))
-    wire_bytes += compute_download_slack_bytes(daily_bytes)
+    upload_bytes = plan.shells[0].upload_bytes
+    if plan.privacy and compute_private_contact_bytes(daily_bytes, upload_bytes) > daily_bytes:
+        return False
     share_bytes = int(plan.budget_share * daily_bytes)
     margin_bytes = compute_margin_bytes(daily_bytes)
     margin_bytes -= compute_borrowed_slack_bytes(daily_bytes, share_bytes, is_gateway=True)
-    contact_bytes = compute_contact_bytes(download_bytes + plan.shells[0].upload_bytes)
+    contact_bytes = compute_contact_bytes(download_bytes + upload_bytes)
     return (
-        max(download_bytes, manifest_bytes) <= capacity_bytes
-        and manifest_bytes <= compute_response_limit(daily_bytes, wire_bytes)
+        download_bytes <= compute_download_capacity(daily_bytes, plan.budget_share)
+        and manifest_bytes <= compute_manifest_capacity(daily_bytes, plan.budget_share)
         and contact_bytes + max(margin_bytes, 0) <= share_bytes
     )
 

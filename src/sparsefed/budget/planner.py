@@ -7,6 +7,7 @@ from collections.abc import Mapping
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from sparsefed.budget.capacity import compute_private_contact_bytes
 from sparsefed.budget.costs import (
     CONTACT_OVERHEAD_BYTES,
     PAYLOAD_EXPANSION,
@@ -236,6 +237,13 @@ def check_upload_budget(plan: Plan, *, is_new_cluster: bool = False) -> None:
         raise InputError(
             f"daily_bytes {plan.daily_bytes:,} does not pay for one contact with the "
             f"retransmissions after a link failure; the minimum is {minimum_bytes:,}"
+        )
+    private_bytes = compute_private_contact_bytes(plan.daily_bytes, plan.shells[0].upload_bytes)
+    if plan.privacy and private_bytes > plan.daily_bytes:
+        raise InputError(
+            f"daily_bytes {plan.daily_bytes:,} does not pay for a randomized update of "
+            f"{plan.shells[0].upload_bytes:,} bytes, which needs at least {private_bytes:,} with "
+            "its retransmissions through a load balancer"
         )
 
 

@@ -7,6 +7,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from sparsefed.budget.capacity import compute_manifest_capacity
 from sparsefed.budget.memory import estimate_agent_bytes, find_minimum_tier, fits_tier
 from sparsefed.budget.plan import Plan
 from sparsefed.budget.recipe import PRESETS
@@ -40,11 +41,12 @@ from sparsefed.protocol.manifest_transfer import (
 )
 from sparsefed.protocol.messages import DEFAULT_MODEL_ID
 from sparsefed.protocol.models import DEFAULT_MODEL_NAME
-from sparsefed.protocol.slack import compute_response_limit
 from sparsefed.protocol.tiers import TIERS
 
 _FORMAT_KEY = "forecaster_format"
 _MAXIMUM_MANIFEST_BUDGET_SHARE = 0.25
+# The forecaster's manifest is below this, which a direct connection gets from 9,000 bytes a day.
+_SMALL_MANIFEST_BYTES = 1_200
 
 
 async def request_new_model(
@@ -259,7 +261,7 @@ def check_manifest_size(view: ClusterView, manifest: Manifest, plan: Plan) -> No
     lowest_budget = int(plan.budget_share * daily_bytes)
     limit = min(
         int(_MAXIMUM_MANIFEST_BUDGET_SHARE * lowest_budget),
-        compute_response_limit(daily_bytes, lowest_budget - plan.contact_overhead_bytes),
+        max(int(compute_manifest_capacity(daily_bytes, plan.budget_share)), _SMALL_MANIFEST_BYTES),
         MAXIMUM_COMPRESSED_BYTES,
     )
     if (size := len(compress_manifest(manifest))) > limit:
