@@ -1,6 +1,7 @@
 """An agent that gets the parts and assignments of a scripted gateway."""
 
 import contextlib
+import dataclasses
 import itertools
 from unittest.mock import Mock
 
@@ -13,6 +14,7 @@ from sparsefed.device.host import Host
 from sparsefed.device.observer import Observer
 from sparsefed.device.reporter import Reporter
 from sparsefed.device.serving.comparison import CandidateComparison, PairedSums
+from sparsefed.device.state.state_files import overwrite_record
 from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.model.weights import compute_shell_checksum, compute_weights
 from sparsefed.protocol.messages import Identity, Part, PartialDownload
@@ -241,6 +243,41 @@ def test_pin_below_the_head_outlasts_the_loss_of_the_serving_file():
     agent.finish_transfer(Mock(transfer_number=1))
     del agent.storage.files["serving"]
     assert_serves(boot_agent(agent.storage, 128), 2, 6)
+
+
+def test_version_that_damage_has_left_does_not_serve_during_the_download_of_a_pin():
+    agent = boot_agent(tier=128)
+    run_contact(agent, 3)
+    earlier_shell = agent.storage.files["shell-0"]
+    run_contact(agent, 5)  # A rollback may have undone version 3.
+    agent.finish_transfer(Mock(transfer_number=1))
+    agent.storage.files["shell-0"] = earlier_shell
+    agent = boot_agent(agent.storage, 128)
+    assert not agent.model.is_usable
+
+    agent.model.receive_assignment(ServingAssignment(2), {6})
+    agent.head.receive_part(*create_part(0, 3, 6))
+    agent.report_activation()
+    assert (agent.model.published_version, agent.model.is_usable) == (0, False)
+    run_contact(agent, 6, ServingAssignment(2))
+    assert_serves(agent, 2, 7)
+
+
+def test_serving_file_with_a_fallback_version_opens():
+    """Release 0.4.0 wrote that fourth field."""
+    agent = boot_agent(tier=128)
+    run_contact(agent, 5, ServingAssignment(3, 4, uses_candidate=True))
+    names = "served_version", "number", "fallback_version"
+    fields = [("assignment", ServingAssignment | None, None)]
+    fields += [(name, int, 0) if name == "number" else (name, int | None, None) for name in names]
+    record = dataclasses.make_dataclass("Record", fields)(ServingAssignment(1), 3, 9, 3)
+    overwrite_record(agent.storage, "serving", record)
+
+    agent = boot_agent(agent.storage, 128, observer := Mock(Observer))
+    assert_serves(agent, 3, 9)
+    observer.record_state_loss.assert_not_called()
+    run_contact(agent, 5, ServingAssignment(1))
+    assert_serves(agent, 1, 10)
 
 
 @pytest.mark.parametrize("is_shell_lost", [False, True])

@@ -37,6 +37,8 @@ class _ServingRecord:
     served_version: int | None = None
     """None: the head, with its own number."""
     number: int = 0
+    unused_fallback_version: int | None = None
+    """Files of release 0.4.0 have a value at this position."""
 
 
 class ServedModel:
@@ -144,7 +146,10 @@ class ServedModel:
         """
         record = replace(self._record, assignment=assignment)
         if assignment is not None and record.served_version is None:
-            record = _ServingRecord(assignment, self.published_version, self.version)
+            if self._head.is_outdated:  # Those weights do not forecast, and must not start to.
+                record = _ServingRecord(assignment, 0, self.version + 1)
+            else:
+                record = _ServingRecord(assignment, self.published_version, self.version)
         self._save_record(record)
         self._head_versions = head_versions
 
