@@ -13,6 +13,4 @@ now leaves the regular slots, and calls every 6 hours.
 
 **Cost.** Training hours can add one contact a day.
 
-**What remains.** In a fleet whose own period is over 4 hours, a device that makes up for a missed contact skips the next regular one, which can leave 1.5 periods.
-
 **Test.** `tests/coordinator/test_site_intervals.py`.

@@ -1,6 +1,7 @@
 """A site's budget and training hours keep the contacts within the 6 hours of a rollback."""
 
 import itertools
+import math
 
 import pytest
 
@@ -70,6 +71,19 @@ def test_site_of_a_fleet_with_download_only_contacts_keeps_its_turns(hours):
     results = [run_contacts(view, rank) for rank in range(0, 1_000_000, 15_001)]
     assert max(longest_hours for longest_hours, _, _ in results) <= 6
     assert sum(day_count for _, _, day_count in results) >= len(results)
+
+
+@pytest.mark.parametrize("contact_count", [4, 5, 7])
+def test_contact_that_makes_up_for_a_missed_one_is_within_6_hours_of_the_next(contact_count):
+    view = create_view(SiteSettings(), contact_count)
+    round_seconds = view.control.plan.round_seconds
+    record = DeviceRecord(Enrollment("ap", "site", 128, 5))
+    record = advance_due_time(RequestContext(MANIFEST, view, 0.0), record)
+    missed_time = RequestContext(MANIFEST, view, 0.0).get_next_check_in(record)
+    for round_count in range(math.ceil(view.schedule.get_period_seconds(128) / round_seconds)):
+        context = RequestContext(MANIFEST, view, missed_time + round_count * round_seconds)
+        next_time = context.get_next_check_in(advance_due_time(context, record))
+        assert next_time - context.time <= 6 * SECONDS_PER_HOUR
 
 
 def test_budget_for_fewer_than_4_contacts_keeps_its_longer_interval():

@@ -55,15 +55,17 @@ def move_into_training_hours(
 
 
 def has_bounded_interval(context: RequestContext, record: DeviceRecord) -> bool:
-    """Return whether the site's settings skip slots, and may do so only for `ROLLBACK_SECONDS`."""
+    """Return whether the device can skip slots, and may do so only for `ROLLBACK_SECONDS`."""
     view, plan = context.view, context.view.control.plan
     site = view.sites.get(record.enrollment.site)
     has_hours = site is not None and site.training_hours is not None
-    if not has_hours and view.budget_share >= 1:
-        return False
     period_seconds = view.schedule.get_period_seconds(record.enrollment.tier)
     if period_seconds >= ROLLBACK_SECONDS + plan.round_seconds:
         return False
+    if not has_hours and view.budget_share >= 1:
+        # Only the gap after a contact that makes up for a missed one skips a slot.
+        longest_seconds = compute_gap_seconds(context, record) + period_seconds + plan.round_seconds
+        return plan.contacts_per_turn == 1 and longest_seconds > ROLLBACK_SECONDS
     if period_seconds / view.budget_share < ROLLBACK_SECONDS or view.budget_share >= 1:
         return True
     # Training hours can add a contact.
