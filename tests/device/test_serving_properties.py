@@ -197,6 +197,10 @@ class ServingMachine:
 
     def check_contact(self, device, fault):
         earlier, epoch_id = describe_served(device), device.agent.head.get_identity().epoch_id
+        was_following = (
+            device.agent.model.assignment is None
+            and earlier.version == device.agent.head.published_version
+        )
         had_pending_update = device.agent.updates.pending is not None
         device.run_contact(fault)
         served, model = describe_served(device), self.model
@@ -224,7 +228,7 @@ class ServingMachine:
             return
         if expected_versions:
             assert served.version == expected_versions[0]
-        elif reply.reason is Reason.ROUND_CLOSING or had_pending_update:
+        elif was_following and (reply.reason is Reason.ROUND_CLOSING or had_pending_update):
             # The newest rounds' versions may wait for the next contact.
             assert served.version == device.agent.head.published_version >= model.rollback_version
         else:

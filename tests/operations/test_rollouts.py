@@ -2,10 +2,14 @@
 
 import dataclasses
 import json
+from argparse import Namespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
+from sparsefed.cli.site_options import change_pin
+from sparsefed.errors import InputError
 from sparsefed.operations.changes.requests import replace_model
 from sparsefed.protocol.serving import Comparison, ServingAssignment
 from sparsefed.version import VERSION_CODE
@@ -123,3 +127,9 @@ def test_commands_name_the_cause_of_a_refusal_and_a_new_model_drops_all_names(cl
     replace_model(cluster.client, dataclasses.replace(MANIFEST, seed=7), None, {}, True)
     status = cluster.client.get_rollouts()
     assert (status.serving_version, status.tags, status.pins) == (None, {}, {})
+
+
+def test_pin_that_is_refused_after_its_validation_reports_the_changed_settings():
+    client = Mock(**{"set_pin.side_effect": InputError("a rollback has undone version 9")})
+    with pytest.raises(InputError, match="the settings have changed, but not the pin: a rollback"):
+        change_pin(client, Namespace(site="site1", pin_version=9), has_changes=True)
