@@ -1,5 +1,7 @@
 """The gate, the operator's rollouts, tags and pins, with real gateways and a real leader."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -10,6 +12,7 @@ from sparsefed.coordinator.gateway.admission import Admission
 from sparsefed.coordinator.leader import retention
 from sparsefed.coordinator.models.live_blobs import SAVED_KIND, list_live_blobs
 from sparsefed.coordinator.rollouts import assignment, changes, decision, transitions
+from sparsefed.coordinator.rollouts.evidence import MINIMUM_REPORT_COUNT
 from sparsefed.coordinator.rollouts.leader import advance_rollouts
 from sparsefed.coordinator.rollouts.records import Outcome, Rollouts
 from sparsefed.coordinator.rollouts.store import write_rollouts
@@ -17,7 +20,7 @@ from sparsefed.coordinator.state.control import change_settings
 from sparsefed.errors import InputError
 from sparsefed.operations.rollouts.messages import describe_rollouts
 from sparsefed.protocol.impact import ImpactCounts, ImpactGroup
-from sparsefed.protocol.messages import Action, Reason, Verdict
+from sparsefed.protocol.messages import Action, Identity, Reason, Verdict, compute_fingerprint
 from sparsefed.protocol.serving import ServingAssignment
 from sparsefed.storage.blob_directory import BlobDirectory
 from sparsefed.storage.metadata import MetadataUnavailableError
@@ -338,17 +341,49 @@ async def test_short_step_does_not_shorten_the_timeout(harness):
     assert (await run_rounds(harness, 2, seconds=1_200)).serving_version == 2
 
 
-async def test_tier_of_a_few_devices_must_report_until_the_timeout(tmp_path):
+async def test_tier_of_a_few_devices_must_report_also_after_the_timeout(tmp_path):
     harness = await CoordinatorHarness.create(tmp_path, tiers := (512,) * 6 + (128,) * 2)
     replace_devices(harness, tiers)
     await run_rounds(harness, 4)
     await start_rollout(harness, 2, (10, 100))
     for device in harness.devices[6:]:
         device.error_percent = None
-    assert (await run_rounds(harness, 5)).running
+    rollout = (await run_rounds(harness, 38, seconds=1_200)).running
+    assert rollout.elapsed_seconds > 12 * SECONDS_PER_HOUR
+    assert rollout.evidence.missing_tiers == (128,)
     harness.devices[6].error_percent = 100
     assert (await run_rounds(harness, 1)).serving_version == 2
     await harness.context.metadata.close()
+
+
+@pytest.mark.parametrize("cause", ["replaced model", "minimum tier"])
+async def test_tier_that_does_not_run_the_model_is_not_expected(harness, cause):
+    await start_rollout(harness, 2, (10, 100))
+    if cause == "replaced model":
+        for device in harness.devices[::2]:
+            await device.request(fingerprint=compute_fingerprint(Identity(bytes(16), 1, ())))
+    for _ in range(3):
+        for device in harness.devices[1::2]:
+            await device.check_in(can_train=False)
+        record = await run_leader(harness)
+    assert record.running.evidence.missing_tiers == (128,)
+
+    view = await harness.read_view()
+    if cause == "replaced model":
+        view = dataclasses.replace(view, head=replace(view.head, model_version=view.head.version))
+    else:
+        settings = replace(view.control.settings, minimum_tier=256)
+        view = dataclasses.replace(view, control=replace(view.control, settings=settings))
+    sample = [await harness.read_record(device) for device in harness.devices]
+    assert decision.decide_rollouts(view, sample).serving_version == 2
+
+
+async def test_control_group_without_a_version_is_not_expected(harness):
+    await change_settings(harness.context, lambda old: replace(old, control_share=0.9))
+    await run_rounds(harness, 1)
+    await start_rollout(harness, 2, (0,))
+    evidence = (await run_rounds(harness, 2)).running.evidence
+    assert MINIMUM_REPORT_COUNT <= evidence.report_count == evidence.expected_count < len(TIERS)
 
 
 async def test_gate_waits_a_week_for_a_tier_that_does_not_report(harness):

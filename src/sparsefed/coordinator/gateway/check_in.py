@@ -78,6 +78,7 @@ async def decide_check_in(
     membership = find_membership(context.manifest, context.view, device_number, record, check_in)
     if membership.group is ImpactGroup.WITHOUT_VERSION:
         serving = ServingAssignment(0)
+        check_in = dataclasses.replace(check_in, cannot_compare=True)  # It gets no candidate.
     impact_report = record.progress.impact_report
     if membership.is_sampled:
         impact_report = update_impact_report(

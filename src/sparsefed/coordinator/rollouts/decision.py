@@ -20,6 +20,7 @@ from sparsefed.coordinator.rollouts.evidence import (
 )
 from sparsefed.coordinator.rollouts.records import FinishedRollout, Outcome, Rollout, Rollouts
 from sparsefed.coordinator.state.view import ClusterView
+from sparsefed.protocol.messages import Reason
 from sparsefed.protocol.serving import MINIMUM_COMPARED_ROW_COUNT, SERVING_VERSION_CODE
 from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
 
@@ -241,11 +242,17 @@ def _select_recent(
 
 
 def _can_compare(view: ClusterView, device: DeviceRecord) -> bool:
-    """A device without telemetry, or one that shares nothing, sends no error report."""
-    report = device.progress.error_report
+    """A device without telemetry, or one that shares nothing, sends no error report.
+
+    The report outlasts a replacement of the model, also by one that the device does not run.
+    """
+    report, contact = device.progress.error_report, device.progress.contact
+    is_mismatch = contact is not None and contact.reason is Reason.IDENTITY_MISMATCH
     return (
         report is not None
         and not report.cannot_compare
+        and not (is_mismatch and report.version < view.head.model_version)
+        and device.enrollment.tier >= (view.control.settings.minimum_tier or 0)
         and device.agent.agent_version >= SERVING_VERSION_CODE
         and find_pin(view.rollouts, device.enrollment.site) is None
     )

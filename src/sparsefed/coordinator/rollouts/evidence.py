@@ -131,18 +131,18 @@ def evaluate_pairs(
             harm := _find_site_harm(excesses, site_names.tolist(), level / 2, outlier_count)
         ):
             site_harms.append(harm)
-    missing_tiers = [
+    missing_tiers = tuple(
         tier
         for tier, count in sorted(expected_counts.items())
         if np.count_nonzero(tiers == tier) < _REPRESENTATIVE_SHARE * count
-    ]
+    )
     return Evidence(
         expected_count,
         len(pairs),
         len(site_names),
         not missing_tiers,
         is_quiet,
-        missing_tiers=tuple(t for t in missing_tiers if expected_counts[t] >= MINIMUM_REPORT_COUNT),
+        missing_tiers=missing_tiers,
     ).replace_results(estimates, site_harms)
 
 

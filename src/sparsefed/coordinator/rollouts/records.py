@@ -91,7 +91,7 @@ class Evidence(msgspec.Struct, frozen=True):
     candidate_percent: float = 0.0
     """Of the online devices, those that forecast with the candidate at their last contact."""
     missing_tiers: tuple[int, ...] = ()
-    """Those that have enough devices for a test, of which under a quarter have reported."""
+    """Those of which under a quarter have reported."""
     day_estimates: tuple[Estimate, ...] = ()
     """`Metric.DAY_ERROR` has its own fields, because a client of 0.4.0 cannot decode it."""
     day_site_harms: tuple[SiteHarm, ...] = ()
