@@ -5,19 +5,22 @@ import shutil
 
 import pytest
 
+from sparsefed.budget.settings import get_default_daily_bytes
 from sparsefed.budget.sites import SiteSettings
 from sparsefed.cli.main import main
 from sparsefed.cluster.config.cluster_config import load_config
-from sparsefed.cluster.config.revocation_files import load_pages
+from sparsefed.cluster.config.revocation_files import load_pages, save_pages
 from sparsefed.coordinator.fleet.keys import SITES_KEY
 from sparsefed.coordinator.fleet.records import Sites
 from sparsefed.coordinator.state.records import encode_value
 from sparsefed.errors import InputError
+from sparsefed.model.manifest import Manifest
 from sparsefed.operations.backup.archive import read_archive, write_archive
 from sparsefed.operations.backup.messages import EntryBatch
-from sparsefed.operations.changes.requests import update_site
+from sparsefed.operations.changes.requests import replace_model, update_site
 from sparsefed.protocol.widening import WIDENINGS
 from tests.support.backups import lose_all_disks
+from tests.support.devices.replacing_agent import LARGER
 from tests.support.operated_cluster import MANIFEST
 from tests.support.polling import wait_until
 
@@ -244,3 +247,50 @@ def test_file_of_release_0_4_0_applies_until_a_later_change(cluster, path):
     cluster.read_output("restore", path)
 
     assert cluster.client.get_status().sites == {"Oslo": expected["Oslo"]}
+
+
+def test_erasure_deletes_the_placement_of_a_device_that_a_restore_has_lost(cluster, path, tmp_path):
+    cluster.client.enroll_devices([("ap-jekyll", "Cavendish", 128)], sharing="none")
+    newer_path = create_backup(cluster, tmp_path / "newer")
+    restore_backup(cluster, path)
+
+    cluster.read_output("revoke", "--device=ap-jekyll", "--erase")
+
+    assert b"jekyll" not in b"".join(load_pages(cluster.config))
+    assert "stay so: 1." in restore_backup(cluster, newer_path)
+    text = repr([*read_archive(create_backup(cluster, tmp_path / "erased"))])
+    assert "jekyll" not in text
+    assert "Cavendish" not in text
+
+
+def test_automatic_budget_of_a_later_model_is_recorded_in_bytes(cluster, tmp_path):
+    smaller, larger = (
+        Manifest((dataclasses.replace(LARGER.tensors[0], shape=(size, size)),))
+        for size in (400, 500)
+    )
+    replace_model(cluster.client, larger, None, {"daily_bytes": None}, True)
+    path = create_backup(cluster, tmp_path / "backup")
+    replace_model(cluster.client, smaller, None, {"daily_bytes": None}, True)
+
+    restore_backup(cluster, path)
+    cluster.cluster.wait_until_ready()
+
+    expected_bytes = get_default_daily_bytes(smaller.parameter_count)
+    assert cluster.client.get_status().plan.daily_bytes == expected_bytes
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a restore applies the pages")
+def test_restriction_of_a_node_that_starts_after_the_restore_applies(cluster, path, tmp_path):
+    update_site(cluster.client, "Oslo", **STRICT_FIELDS)
+    wait_for_node_directory(cluster)
+    late = copy_directory(cluster, tmp_path / "late")
+    delete_node_pages(cluster)
+    lose_all_disks(cluster)
+    cluster.read_output("restore", path)
+
+    cluster.cluster.stop()
+    save_pages(cluster.config, load_pages(load_config(late)))
+    cluster.cluster.start()
+    cluster.cluster.wait_until_ready()
+
+    assert cluster.client.get_status().sites == {"Oslo": SiteSettings(**STRICT_FIELDS)}

@@ -64,6 +64,21 @@ def test_pending_replacement_keeps_the_settings_of_later_commands(cluster, tmp_p
     assert cluster.client.get_status().plan.daily_bytes == 4_000_000
 
 
+@pytest.mark.parametrize("later_bytes", [None, 8_000_000])
+def test_restored_pending_replacement_keeps_a_later_lower_budget(cluster, tmp_path, later_bytes):
+    cluster.read_output("configure", "--daily-bytes=5000000")
+    seal_replacement(cluster, SAME_SIZE, daily_bytes=9_000_000)
+    create_backup(cluster.client, tmp_path / "backup")
+    if later_bytes:
+        cluster.read_output("configure", f"--daily-bytes={later_bytes}")
+    lose_all_disks(cluster)
+
+    cluster.read_output("restore", tmp_path / "backup")
+
+    status = publish_replacement(cluster)
+    assert (status.model_version, status.plan.daily_bytes) == (1, later_bytes or 9_000_000)
+
+
 def test_command_applies_its_settings_if_another_one_publishes_its_model(cluster):
     seal_replacement(cluster, SAME_SIZE)
     with cluster.create_client(0) as client:

@@ -13,6 +13,7 @@ from sparsefed.cluster.config.revocation_files import load_pages
 from sparsefed.cluster.rotation import revocation_sync
 from sparsefed.cluster.rotation.revocation_sync import PageSaver, record_earlier_settings
 from sparsefed.coordinator.devices.restrictions import (
+    PlacementIndex,
     SettingEntry,
     SettingIndex,
     decode_settings,
@@ -104,6 +105,18 @@ async def test_settings_of_an_earlier_release_are_recorded_once(context):
     assert [index.find_entry(*item).value for item in subjects] == ["off", "none", None]
     await record_earlier_settings(context)
     assert await read_pages(context.metadata) == pages
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an upgrade records no placement")
+async def test_device_sharing_of_an_earlier_release_is_recorded(context):
+    (device,) = await context.devices.read_devices([0])
+    record = device.record.replace_enrollment(shares_nothing=True)
+    await context.devices.write_records([device._replace(record=record)], Transaction())
+
+    await record_earlier_settings(context)
+
+    index = PlacementIndex(await read_pages(context.metadata))
+    assert index.find_placement(record.enrollment.device_id) is not None
 
 
 @pytest.mark.parametrize(

@@ -86,3 +86,17 @@ def test_replacement_without_a_key_revokes_the_unit_of_a_newer_backup(cluster, t
     restore_backup(cluster, tmp_path / "newer")
 
     assert list_valid_devices(cluster) == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an erased ID has no record")
+def test_replacement_of_an_erased_device_revokes_the_unit_of_a_newer_backup(cluster, tmp_path):
+    cluster.read_output("revoke", "--device=a", "--erase")
+    options = "--device=a", "--site=Oslo", "--tier=128", "--replace-revoked", "--output-directory"
+    cluster.read_output("enroll", *options, tmp_path / "first")
+    cluster.read_output("backup", "--output", path := tmp_path / "newest")
+    restore_backup(cluster, tmp_path / "older")
+    cluster.read_output("enroll", *options, tmp_path / "second")
+
+    restore_backup(cluster, path)
+
+    assert list_valid_devices(cluster) == {}

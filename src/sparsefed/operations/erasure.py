@@ -16,6 +16,7 @@ from sparsefed.coordinator.devices.revocations import (
     create_page_puts,
     create_revocation_puts,
     decode_pages,
+    list_pseudonyms,
     read_pages,
 )
 from sparsefed.coordinator.state.context import CoordinatorContext
@@ -29,28 +30,33 @@ _PAGE_MARGIN = 2
 
 
 async def check_erasable(context: CoordinatorContext, device_ids: Sequence[str]) -> None:
-    """Raise InputError unless each of `device_ids` is enrolled, revoked or already erased."""
+    """Raise InputError unless each of `device_ids` has a record, a revocation or a placement."""
     if unknown_ids := await _list_ids_without_record(context, device_ids):
-        revoked_ids = {item.device_id for item in await _read_revocations(context)}
+        known_ids = {item.device_id for item in await _read_revocations(context)}
+        known_ids.update(
+            item.device_id for item in (await _read_placements(context)).list_placements()
+        )
         for device_id in unknown_ids:
-            if revoked_ids.isdisjoint([device_id, compute_pseudonym(device_id)]):
+            if known_ids.isdisjoint([device_id, compute_pseudonym(device_id)]):
                 raise InputError(f"device {device_id!r} is not enrolled")
 
 
 async def erase_devices(context: CoordinatorContext, device_ids: Sequence[str]) -> None:
     """Record the pseudonym of each of `device_ids`. The caller then redacts the pages."""
     await _erase_records(context, device_ids)
-    # A restore can lose a device's record, and keep its revocation.
+    # A restore can lose a device's record, and keep its revocation or its placement.
     if lost_ids := await _list_ids_without_record(context, device_ids):
         revocations, pseudonyms = (
             await _read_revocations(context),
             {*map(compute_pseudonym, lost_ids)},
         )
-        if redacted := {item.redact(pseudonyms) for item in revocations} - revocations:
-            await context.metadata.transact({}, create_list_puts(list(redacted)))
+        redacted = {item.redact(pseudonyms) for item in revocations}
+        # A newer backup can have the unrevoked record of an ID that has only a placement.
+        redacted |= {*map(Revocation.from_device_id, pseudonyms - list_pseudonyms(redacted))}
+        if new_revocations := redacted - revocations:
+            await context.metadata.transact({}, create_list_puts(list(new_revocations)))
     # It follows the records, so that no placement ends while its device is valid.
-    index = await asyncio.to_thread(PlacementIndex, await read_pages(context.metadata))
-    serial = create_serial(index.last_serial)
+    serial = create_serial((await _read_placements(context)).last_serial)
     if erasures := [Placement(compute_pseudonym(name), serial) for name in device_ids]:
         await context.metadata.transact({}, create_page_puts(*encode_placement_pages(erasures)))
 
@@ -64,6 +70,10 @@ async def _list_ids_without_record(
 
 async def _read_revocations(context: CoordinatorContext) -> set[Revocation]:
     return await asyncio.to_thread(decode_pages, await read_pages(context.metadata))
+
+
+async def _read_placements(context: CoordinatorContext) -> PlacementIndex:
+    return await asyncio.to_thread(PlacementIndex, await read_pages(context.metadata))
 
 
 async def _erase_records(context: CoordinatorContext, device_ids: Sequence[str]) -> None:

@@ -17,6 +17,7 @@ from sparsefed.coordinator.devices.restrictions import (
     create_serial,
     encode_setting_pages,
     list_site_entries,
+    select_fleet_values,
 )
 from sparsefed.coordinator.devices.revocations import (
     LAST_PAGE_KEY,
@@ -79,9 +80,9 @@ async def record_earlier_settings(context: CoordinatorContext) -> None:
         comparisons[_SETTINGS_RECORDED_KEY] = 0
         entries, serial = [], create_serial(0)
         if any(view.control.device_counts.values()):  # Otherwise it may await a restore.
+            values = select_fleet_values(view.control, view.control, FLEET_SETTING_NAMES)
             entries = list_site_entries(view.sites, SITE_SETTING_NAMES, serial) + [
-                SettingEntry.from_value(None, name, getattr(view.control.settings, name), serial)
-                for name in FLEET_SETTING_NAMES
+                SettingEntry.from_value(None, name, value, serial) for name, value in values.items()
             ]
         # All pages together can exceed the size of a transaction.
         writes = [*map(create_page_puts, encode_setting_pages(entries).values())]

@@ -193,7 +193,11 @@ def select_fleet_values(
     previous: Control, control: Control, assigned_names: Collection[str]
 ) -> dict[str, SettingValue]:
     """Return the values to record. An unchanged one of `assigned_names` confirms a restriction."""
-    before, after = (item.fleet_settings or item.settings for item in (previous, control))
+    # An automatic budget depends on the model, and a backup can have another one.
+    before, after = (
+        replace(item.fleet_settings or item.settings, daily_bytes=item.plan.daily_bytes)
+        for item in (previous, control)
+    )
     return {
         name: getattr(after, name)
         for name in FLEET_SETTING_NAMES

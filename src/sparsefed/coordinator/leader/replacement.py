@@ -44,6 +44,13 @@ from sparsefed.protocol.manifest_transfer import compress_manifest, decompress_m
 _logger = structlog.get_logger()
 
 
+def compute_new_settings(
+    settings: Settings, changes: dict[str, Any], resumed: PreviousModel | None
+) -> Settings:
+    """Return the settings after a replacement with `changes`. `resumed` is set for an undo."""
+    return apply_changes(_revert_settings(settings, resumed) if resumed else settings, changes)
+
+
 def plan_new_model(
     manifest: Manifest,
     view: ClusterView,
@@ -51,12 +58,12 @@ def plan_new_model(
     resumed: PreviousModel | None,
 ) -> records.Control:
     """Return the control record with which `manifest` starts, or raise InputError."""
-    settings, control = view.control.settings, replace(view.control, progress=Progress(Pace.FAST))
+    settings = compute_new_settings(view.control.settings, changes, resumed)
+    control = replace(view.control, progress=Progress(Pace.FAST))
     if resumed:
-        settings = _revert_settings(settings, resumed)
         control = replace(control, participation_peak=resumed.participation_peak)
     view = dataclasses.replace(view, control=control)
-    control = apply_settings(manifest, view, apply_changes(settings, changes))
+    control = apply_settings(manifest, view, settings)
     if not resumed:
         check_checkpoint_size(manifest)
     check_cohort_size(control.plan, control.settings)

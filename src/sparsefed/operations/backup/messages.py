@@ -96,6 +96,8 @@ class RestoreRequest(msgspec.Struct, frozen=True):
     """By model ID, the backup's values of `MODEL_KEY`, `OBSERVATIONS_KEY` and `PLAN_KEY`."""
     recorded_settings: tuple[SettingEntry, ...] = ()
     """Those of the backup and of the operator's directory. The cluster has those of the nodes."""
+    saved_budget_serial: int = 0
+    """Of the backup's own entry for the fleet's `daily_bytes`."""
 
 
 class EntryRequest(msgspec.Struct, frozen=True):

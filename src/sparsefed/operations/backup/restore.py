@@ -31,6 +31,7 @@ from sparsefed.coordinator.devices.restrictions import (
 from sparsefed.coordinator.devices.revocations import create_page_puts, read_setting_pages
 from sparsefed.coordinator.fleet.keys import CLOCK_KEY, RESTORE_KEY, SETTINGS_KEY, SITES_KEY
 from sparsefed.coordinator.fleet.records import Clock, Restore, Sites, StoredSettings
+from sparsefed.coordinator.leader.replacement import compute_new_settings
 from sparsefed.coordinator.models.epochs import create_epoch
 from sparsefed.coordinator.models.keys import EPOCH_KEY, HEAD_KEY, ROLLOUTS_KEY
 from sparsefed.coordinator.models.records import Epoch, Head, Observations, StoredModel, StoredPlan
@@ -251,8 +252,9 @@ class Restorer:
         restrictions = select_fleet_restrictions(view.control.settings, recorded, automatic_bytes)
         is_budget_recorded = "daily_bytes" in restrictions.keys() - request.setting_changes.keys()
         request = replace(request, setting_changes=restrictions | request.setting_changes)
+        changes = _select_replacement_budget(request, view, recorded) | request.setting_changes
         values = {
-            HEAD_KEY: amend_replacement(view.head, request.setting_changes),
+            HEAD_KEY: amend_replacement(view.head, changes),
             CLOCK_KEY: clock,
             EPOCH_KEY: epoch,
             SECRETS_KEY: secrets,
@@ -398,6 +400,23 @@ async def _start_epoch(model: ModelStore) -> dict[str, bytes]:
     epoch, head = await model.read_epoch(), await model.read_head() or Head()
     epoch = create_epoch(epoch.model_digest, head.version, epoch.earlier_model_digests)
     return {model.epoch.key: encode_value(epoch)}
+
+
+def _select_replacement_budget(
+    request: RestoreRequest, view: ClusterView, recorded: SettingIndex
+) -> dict[str, SettingValue]:
+    """Return a `daily_bytes` from after the backup that is below its pending replacement's."""
+    replacement, entry = view.head.replacement, recorded.find_entry(None, "daily_bytes")
+    if not (replacement and entry and entry.serial > request.saved_budget_serial):
+        return {}
+    stored = request.model if replacement.is_undo else None
+    resumed = decode_value(StoredModel, stored).previous if stored else None
+    settings = compute_new_settings(view.control.settings, replacement.setting_changes, resumed)
+    parameter_count = decompress_manifest(replacement.model.manifest).parameter_count
+    changes = select_fleet_restrictions(
+        settings, recorded, get_default_daily_bytes(parameter_count)
+    )
+    return {name: value for name, value in changes.items() if name == "daily_bytes"}
 
 
 def _select_recorded_values(request: RestoreRequest) -> dict[str | None, dict[str, SettingValue]]:

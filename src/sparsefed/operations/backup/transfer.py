@@ -161,11 +161,13 @@ def restore_backup(
         for added in view.control.models.added
     }
     recorded = SettingIndex(decode_settings([*known_pages, *index.revocation_pages]))
+    saved = SettingIndex(decode_settings(index.revocation_pages)).find_entry(None, "daily_bytes")
     request = replace(
         request,
         site_changes=site_changes or {},
         added_models=added_models,
         recorded_settings=tuple(recorded.list_entries()),
+        saved_budget_serial=saved.serial if saved else 0,
     )
     if not client.request_binary("POST", "/v1/restore/begin", request, bool):
         return RestoreResult(view, was_complete=True)
