@@ -81,8 +81,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "repeatable",
     )
     parser.epilog = (
-        "All nodes must be running on empty data directories. Revocations and settings are in "
-        "force before the cluster serves a device. After an interruption, repeat the command."
+        "All nodes must be running on empty data directories; move the old ones away, and keep "
+        "them. Revocations and settings are in force before the cluster serves a device. After an "
+        "interruption, repeat the command."
     )
 
 
