@@ -13,6 +13,7 @@ from tests.support.access_point import INTERVAL, START_TIME
 from tests.support.width_devices import (
     HIGH_LOAD,
     LOW_LOAD,
+    POLL_DELAY_SECONDS,
     AveragingDevice,
     CsvDevice,
     InterfaceDevice,
@@ -206,3 +207,15 @@ def test_constant_delay_from_the_first_sample_on_is_not_present(tmp_path):
         line = device.format_line(device.time - 4 * INTERVAL, load)
         device.write_text(line + "\n")
         assert device.run_agent() == {"narrow"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backlog postpones the next read")
+def test_present_overload_widens_during_a_backlog_of_forecasts(tmp_path):
+    device = SampleFileDevice(tmp_path)
+    device.add_rows([LOW] * 400, is_polled=False)
+    device.start_agent()
+    device.add_rows([HIGH], is_polled=False)
+    for _ in range(3):
+        device.host.write_forecasts()
+        device.advance_time(POLL_DELAY_SECONDS)
+    assert device.widths[-1:] == ["wide"]
