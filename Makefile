@@ -9,8 +9,10 @@ EMULATED_PYTHONS := .venv/emulated/arm64/python .venv/emulated/armhf/python
 # The tests start thousands of interpreters, and each would compile the source again.
 unexport PYTHONDONTWRITEBYTECODE
 
+# A test runs several processes, and a node that waits for a core declares itself slow.
 TEST_WORKER_COUNT ?= 16
-PYTEST := $(BIN)/pytest --numprocesses "$$(nproc)" --maxprocesses $(TEST_WORKER_COUNT) --dist worksteal
+PYTEST := $(BIN)/pytest --numprocesses "$$(((3 * $$(nproc) + 3) / 4))" \
+	--maxprocesses $(TEST_WORKER_COUNT) --dist worksteal
 
 .PHONY: install install-development demo lint test test-suite test-quick test-lowest-versions \
 	test-virtual-radios lock

@@ -31,4 +31,8 @@ The meter no longer caps its charge once it has seen more copies than the gatewa
 gateway's arithmetic, were about 2,900, 9,250 and 83,400. Regular downloads are below a piece, and cost nothing more. An agent of 0.4.0 starts a new transfer after a split
 repeat, so the ledger, not the wire, counts the rest of it twice.
 
+**Open.** A model that tested the fix exceeded budgets in single runs on links that both duplicate and reorder (25,792 of 20,000 bytes), or deliver three copies (45,915 of
+40,000). The meter reported each excess. A device cannot refuse copies, so a larger factor only moves that limit.
+`test_budget_holds_if_the_link_delivers_many_copies_of_each_packet` is expected to fail.
+
 **Tests.** `test_budget_holds_if_the_link_duplicates_or_reorders_packets`, `test_meter_reports_the_excess_of_a_link_that_repeats_each_packet_four_times`.

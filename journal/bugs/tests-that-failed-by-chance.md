@@ -9,3 +9,10 @@ becomes unready, and sends the later updates to a healthy one.
 **`test_jump_of_all_clocks_changes_no_result`** compared 194 updates with 193. The cause was in the simulator: the first check-ins of a budget day
 [raced with a change of the plan](../simulator-speed.md#prefetching-between-the-windows). `test_shards_get_a_window_only_after_the_steps_at_its_start` forces that race.
 The comparison itself is unchanged.
+
+**A full run on 8 cores at a load average of 70 to 100** failed three more of 5,036 tests:
+
+- In two, a node of three waited so long for a core that it declared itself slow, and closed the only device port that the scripted device knows. That is the product's
+  documented behavior, so these tests, and all with such a fleet, still need a machine that is not overloaded. The suite now starts three workers for every four cores.
+- The error page's proxy waited forever for the acknowledgement of its page, probably because the device's full buffer had dropped a segment. It now also takes two
+  retransmission timeouts for a full window. The assertions are unchanged.

@@ -37,7 +37,7 @@ SETTINGS = Settings(daily_bytes=100_000_000, round_seconds=3_600, quorum=1, reci
 # The last retransmission of a gateway, with this budget, comes 1.6 s after the one before it.
 QUIET_SECONDS = 2.0
 ERROR_PAGE_SCENARIOS = ("proxy", "portal")
-TCP_INFO_UNACKED = struct.Struct("=24xI")
+TCP_INFO_RETRANSMITS_AND_UNACKED = struct.Struct("=2xB21xI")
 
 
 class ErrorPageProxy(Relay):
@@ -48,16 +48,19 @@ class ErrorPageProxy(Relay):
         super().__init__(host=GATEWAY_ADDRESS)
 
     def read_target(self, connection):
-        def count_unacknowledged_segments():
-            data = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_UNACKED.size)
-            return TCP_INFO_UNACKED.unpack(data)[0]
+        def is_window_full():
+            """A full receive buffer can also drop a segment, which is then never acknowledged."""
+            layout = TCP_INFO_RETRANSMITS_AND_UNACKED
+            data = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, layout.size)
+            timeout_count, unacknowledged_count = layout.unpack(data)
+            return unacknowledged_count == 0 or timeout_count >= 2
 
         client_address = connection.getpeername()
         try:
             connection.recv(1_000)
             connection.sendall(b"HTTP/1.0 503 Unavailable\r\n\r\n" + bytes(20_000))
             connection.shutdown(socket.SHUT_WR)
-            wait_until(lambda: count_unacknowledged_segments() == 0)
+            wait_until(is_window_full)
         finally:
             self._acknowledged_clients.add(client_address)
 
@@ -260,6 +263,14 @@ def test_meter_reports_the_excess_of_a_link_that_repeats_each_packet_four_times(
         lambda: measure_day(tmp_path, daily_bytes=20_000, copy_count=5)
     )
     assert interface_bytes <= 20_000 or device.runner.meter.get_spent_bytes() > 20_000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="there is room for only 2.5 copies")
+def test_budget_holds_if_the_link_delivers_many_copies_of_each_packet(tmp_path):
+    interface_bytes, _ = run_in_thread(
+        lambda: measure_day(tmp_path, daily_bytes=9_230, copy_count=20)
+    )
+    assert interface_bytes <= 9_230
 
 
 def assert_budget_holds(tmp_path, faults, daily_bytes, **options):
