@@ -75,11 +75,10 @@ def exceeds_previous_day(
 def _compute_response_limit(
     context: RequestContext, record: DeviceRecord, check_in: CheckIn
 ) -> int:
-    """Return the payload bytes of one response, for the meter's state before it has read that."""
+    """Like `compute_download_limit`, for the meter's state before it has read the reply."""
     if check_in.is_day_end_unknown:
         check_in = dataclasses.replace(check_in, is_day_running=True)
-    limit = compute_download_limit(context, record, check_in)
-    return min(limit, compute_piece_limit(context, record, check_in))
+    return compute_download_limit(context, record, check_in)
 
 
 @functools.lru_cache
@@ -101,7 +100,8 @@ def compute_offer_limit(context: RequestContext, record: DeviceRecord, check_in:
     daily_bytes = context.view.control.plan.daily_bytes
     packet_bytes = compute_margin_bytes(daily_bytes) // (count_retransmissions(daily_bytes) + 1)
     small_bytes = min(packet_bytes - _OFFER_FRAMING_BYTES, _SMALL_MANIFEST_BYTES)
-    return max(_compute_response_limit(context, record, check_in), small_bytes, 0)
+    limit = _compute_response_limit(context, record, check_in)
+    return max(min(limit, compute_piece_limit(context, record, check_in)), small_bytes, 0)
 
 
 def compute_payload_limits(
