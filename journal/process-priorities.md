@@ -42,3 +42,12 @@ processes stopped after 420 s in the second.
 |---|---|---|---|
 | Before | 56% | 35%, 56%, 56% | 35% |
 | After | 56% | 8%, 12%, 12% | 0% |
+
+Without the busy processes, on four cores each and at the same time, one run dropped:
+
+| Packets dropped | `off` | `reactive` with holds of 1, 4 and 7 s | `forecast` |
+|---|---|---|---|
+| Before | 56% | 6.2%, 8.0%, 7.8% | 0%, wide for 46.8% of the time |
+| After | 56% | 8.1%, 7.7%, 8.5% | 0%, wide for 48.8% |
+
+The check on virtual radios, with a restart of hostapd, passed once on free cores. It had failed twice at a load average of 75 to 100, where the station disconnected during a switch.

@@ -16,3 +16,7 @@ The comparison itself is unchanged.
   documented behavior, so these tests, and all with such a fleet, still need a machine that is not overloaded. The suite now starts three workers for every four cores.
 - The error page's proxy waited forever for the acknowledgement of its page, probably because the device's full buffer had dropped a segment. It now also takes two
   retransmission timeouts for a full window. The assertions are unchanged.
+
+**Result.** Beside a full run of the suite on 8 cores, the first two tests each passed 30 of 30 times, the first of them 10 times with each leader.
+
+**Cost.** With six workers on 8 cores, `.ci/run` took 40 minutes.
