@@ -1,3 +1,4 @@
+import itertools
 import math
 
 import numpy as np
@@ -71,6 +72,23 @@ def test_one_pass_gives_the_pytorch_output_of_every_width(shell_count):
     for shell in range(shell_count):
         expected = compute_torch_output(tensors, shell + 1, channels)
         np.testing.assert_allclose(outputs[shell], expected.detach(), rtol=1e-10)
+
+
+@pytest.mark.parametrize(
+    ("zero_shells", "skipped_shells"), [([1, 2], [1, 2]), ([2], [2]), ([1], [])]
+)
+def test_forward_pass_skips_outer_shells_whose_heads_are_zero(zero_shells, skipped_shells):
+    weights, channels, _ = create_inputs(3)
+    tensors = unflatten_slice(MANIFEST, weights, 3)
+    for layer, shell in itertools.product(range(3), zero_shells):
+        tensors[architecture.get_head_name(layer, shell)][:] = 0
+    torch_tensors = create_torch_tensors(weights, 3)
+    expected = [compute_torch_output(torch_tensors, n, channels).detach() for n in (1, 2, 3)]
+    for shell in skipped_shells:
+        tensors[architecture.get_kernel_name(1, shell)][:] = np.nan
+    batch = Batch(gather_windows(channels, ORIGIN_ROWS), CONTEXT)
+    outputs = create_network(weights, 3).compute_outputs(batch)
+    np.testing.assert_allclose(outputs, expected, rtol=1e-10)
 
 
 @pytest.mark.parametrize("shell_count", [1, 2, 3])

@@ -89,7 +89,12 @@ class Network:
 
     def compute_outputs(self, batch: Batch) -> Floats:
         """Return `outputs[shell, sample]`: the output of the slice that ends with each shell."""
-        return self._apply_heads(self._compute_activations(batch))
+        # Until the fleet trains an outer shell, its heads are zero, and nothing narrower reads it.
+        used_shells = (
+            block.shell for blocks in self._layers for block in blocks if block.head.any()
+        )
+        shell_count = max(used_shells, default=0) + 1
+        return self._apply_heads(self._compute_activations(batch, shell_count), shell_count)
 
     def apply_gradient(self, batch: Batch, targets: Floats, rates: Floats) -> None:
         """Take one SGD step on the Huber loss, with a learning rate for each sample.
@@ -97,8 +102,9 @@ class Network:
         Each shell descends the loss of the slice that it completes. Narrower shells get no
         gradient from it, so wide devices cannot make the narrow slice worse.
         """
-        activations = self._compute_activations(batch)
-        errors = np.clip(self._apply_heads(activations) - targets, -ERROR_LIMIT, ERROR_LIMIT)
+        activations = self._compute_activations(batch, self._shell_count)
+        errors = self._apply_heads(activations, self._shell_count) - targets
+        errors = np.clip(errors, -ERROR_LIMIT, ERROR_LIMIT)
         shell_steps = errors * (rates / len(targets))
         steps = np.zeros_like(activations[-1])
         for layer in reversed(range(len(self._layers))):
@@ -111,12 +117,14 @@ class Network:
             steps *= outputs > 0
             steps = self._update_kernels(layer, activations[layer], batch.context, steps)
 
-    def _compute_activations(self, batch: Batch) -> list[Floats]:
+    def _compute_activations(self, batch: Batch, shell_count: int) -> list[Floats]:
         activations = [batch.windows]
         for blocks, kernel_size in zip(self._layers, architecture.KERNEL_SIZES, strict=True):
             patches = activations[-1].reshape(len(activations[-1]) * kernel_size, -1)
-            outputs = np.empty((blocks[-1].outputs.stop, patches.shape[1]), patches.dtype)
-            for block in blocks:
+            outputs = np.empty(
+                (blocks[shell_count - 1].outputs.stop, patches.shape[1]), patches.dtype
+            )
+            for block in blocks[:shell_count]:
                 block_outputs = outputs[block.outputs]
                 _multiply_matrices(block.kernel, patches[: block.kernel.shape[1]], block_outputs)
                 if block.context_kernel is not None:
@@ -127,12 +135,12 @@ class Network:
             activations.append(np.maximum(outputs, 0, out=outputs))
         return activations
 
-    def _apply_heads(self, activations: list[Floats]) -> Floats:
-        """Sum the heads, each of which reads the newest position of its layer."""
+    def _apply_heads(self, activations: list[Floats], shell_count: int) -> Floats:
+        """Sum the heads of `shell_count` shells. Each reads the newest position of its layer."""
         sample_count = activations[-1].shape[1]
         shell_sums = np.zeros((self._shell_count, sample_count), activations[0].dtype)
         for blocks, outputs in zip(self._layers, activations[1:], strict=True):
-            for block in blocks:
+            for block in blocks[:shell_count]:
                 newest = outputs[block.outputs, -sample_count:]
                 shell_sums[block.shell] += block.head_gain * (block.head @ newest)
         return np.cumsum(shell_sums, axis=0)
