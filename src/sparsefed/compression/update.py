@@ -40,6 +40,17 @@ def compress_update(
     The update is scaled down to a Euclidean norm of at most `norm_bound`, in fixed-point units.
     """
     indices = select_top_k(residual, nonzero_count)
+    return compress_selection(residual, indices, manifest, compression, norm_bound)
+
+
+def compress_selection(
+    residual: IntegerArray,
+    indices: NDArray[np.int64],
+    manifest: Manifest,
+    compression: Compression,
+    norm_bound: float,
+) -> bytes:
+    """Like `compress_update`, for the nonzero values at the ascending `indices`."""
     values = residual[indices]
     magnitudes = np.abs(values).astype(np.float64)
     groups = _list_groups(indices, manifest, compression)

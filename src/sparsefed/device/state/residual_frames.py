@@ -14,14 +14,17 @@ from numpy.typing import NDArray
 
 from sparsefed.compression.codec import add_payload, encode_dense
 
-_CHUNK_SIZE = 1 << 16
+ChunkMask = NDArray[np.bool_]
+"""One element for each of `list_chunks`."""
+
+CHUNK_SIZE = 1 << 16
 _ITEM_SIZES = (1, 2, 4)
 # A smaller residual wears no flash, and a simulator would pay the time for each of its devices.
 _MINIMUM_COMPRESSED_SIZE = 1 << 18
 
 
 def list_chunks(size: int) -> list[slice]:
-    return [slice(start, min(start + _CHUNK_SIZE, size)) for start in range(0, size, _CHUNK_SIZE)]
+    return [slice(start, min(start + CHUNK_SIZE, size)) for start in range(0, size, CHUNK_SIZE)]
 
 
 def find_peak(values: NDArray[np.int32]) -> int:

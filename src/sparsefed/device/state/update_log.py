@@ -16,9 +16,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.compression.change import add_change, encode_change
-from sparsefed.compression.codec import add_payload_prefix, decode_blocks
+from sparsefed.compression.codec import decode_blocks
 from sparsefed.device.state.parity_frames import BLOCK_BYTES, encode_blocks, read_frames
-from sparsefed.device.state.residual_frames import list_chunks
+from sparsefed.device.state.residual_bounds import ResidualBounds
+from sparsefed.device.state.residual_frames import CHUNK_SIZE, ChunkMask, list_chunks
 from sparsefed.device.state.state_files import UPDATE_LOG_FORMAT_VERSION, encode_first_frame
 from sparsefed.device.state.storage import StateStorage
 from sparsefed.device.state.update_file import UPDATE_FILE_NAME, UpdateRecord
@@ -71,6 +72,8 @@ class UpdateLog:
     def __init__(self, storage: StateStorage) -> None:
         """Verify the file without writing. Raise DecodeError if it has no readable update."""
         self.has_torn_entry = False
+        self.bounds = ResidualBounds()
+        """Whoever writes an entry must replace them."""
         self._storage = storage
         self._entries: list[_Entry] = []
         self._entry_count = self._rewritten_bytes = self._file_bytes = 0
@@ -120,8 +123,15 @@ class UpdateLog:
         with self._open_file() as file:
             return _read_payload(file, self._entries[-1])
 
-    def add_residual(self, target: NDArray[np.int32], is_last_refused: bool) -> None:
-        """Add as much of the residual as `target` holds, with the last update if it was refused."""
+    def add_residual(
+        self, target: NDArray[np.int32], is_last_refused: bool, mask: ChunkMask | None = None
+    ) -> None:
+        """Add as much of the residual as `target` holds, with the last update if it was refused.
+
+        With `mask`, the other chunks of `target` are not modified.
+        """
+        if mask is None:
+            mask = np.ones(len(list_chunks(len(target))), np.bool_)
         refusals = [entry.was_previous_refused for entry in self._entries[1:]] + [is_last_refused]
         with self._open_file() as file:
             # Subtracting an update from mass that is lost would later send its negation.
@@ -130,10 +140,11 @@ class UpdateLog:
             for entry, is_refused in zip(self._entries, refusals, strict=True):
                 for offset, start, stop in entry.changes:
                     if start < len(target):
-                        _add_change(target[start:stop], _read_record(file, offset))
+                        record = _read_record(file, offset)
+                        _add_change(target[start:stop], record, mask[start // CHUNK_SIZE :])
                 if not is_refused:
                     payload = _read_payload(file, entry)
-                    add_payload_prefix(target, payload, self.record.residual_size, -1)
+                    _subtract_payload(target, payload, self.record.residual_size, mask)
             target[excluded_indices] = excluded_values
 
     def _find_unbalanced_indices(
@@ -211,10 +222,21 @@ def _encode_records(records: Iterable[_FrameRecord]) -> Iterator[bytes]:
         yield from encode_blocks(encode_record(record))
 
 
-def _add_change(target: NDArray[np.int32], record: _FrameRecord) -> None:
-    for chunk, data in zip(list_chunks(record.stop - record.start), record.chunks, strict=True):
-        if len(values := target[chunk]):
-            add_change(values, data, chunk.stop - chunk.start)
+def _add_change(target: NDArray[np.int32], record: _FrameRecord, mask: ChunkMask) -> None:
+    chunks = zip(list_chunks(record.stop - record.start), record.chunks, strict=True)
+    for chunk, data in itertools.compress(chunks, mask):
+        add_change(target[chunk], data, chunk.stop - chunk.start)
+
+
+def _subtract_payload(
+    target: NDArray[np.int32], payload: bytes, size: int, mask: ChunkMask
+) -> None:
+    for indices, values in decode_blocks(payload, size):
+        count = indices.searchsorted(len(target))
+        values[:count] *= mask[indices[:count] // CHUNK_SIZE]
+        target[indices[:count]] -= values[:count].astype(np.int32)
+        if count < len(indices):
+            return
 
 
 def _read_record(file: BinaryIO, offset: int) -> _FrameRecord:

@@ -6,16 +6,18 @@ never rewrites the residual, and a refused update is added back when the next on
 """
 
 from dataclasses import dataclass, replace
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.compression.change import is_logged
 from sparsefed.compression.codec import add_payload
-from sparsefed.compression.update import compress_update
+from sparsefed.compression.update import compress_selection
 from sparsefed.device.allocation import allocate_weights
 from sparsefed.device.observer import Observer
 from sparsefed.device.state.provisional import ProvisionalFile, ProvisionalUpdate
+from sparsefed.device.state.residual_bounds import ResidualBounds, select_with_bounds
 from sparsefed.device.state.residual_frames import find_peak, list_chunks
 from sparsefed.device.state.state_files import load_record, overwrite_record
 from sparsefed.device.state.storage import StateStorage
@@ -112,14 +114,19 @@ class UpdateStore:
             residual = trained_part
         sequence = self.sequence + 1
         self._observer.record_change(sequence, residual)
-        self._add_residual(residual, corrections)
-        payload = compress_update(
-            trained_part,
-            self._manifest,
-            assignment.compression,
-            assignment.nonzero_count,
-            assignment.norm_bound,
+        count = assignment.nonzero_count
+        if entry is not None and isinstance(self._file, UpdateLog):
+            add_chunks = partial(self._file.add_residual, residual, self._is_last_refused())
+            indices, bounds = select_with_bounds(residual, count, self._file.bounds, add_chunks)
+        else:  # A rewrite needs every chunk.
+            self._add_residual(residual, corrections)
+            indices, bounds = select_with_bounds(
+                trained_part, count, ResidualBounds(), lambda _: None
+            )
+        payload = compress_selection(
+            trained_part, indices, self._manifest, assignment.compression, assignment.norm_bound
         )
+        del indices
         # Without a change, an update only drains the residual. An empty one would dilute the mean.
         if payload or is_usable:
             digest = compute_digest(payload)
@@ -127,6 +134,8 @@ class UpdateStore:
                 sequence, base_version, assignment.shell_count, len(payload), digest
             )
             self._save_update(header, payload, entry, residual)
+            if isinstance(self._file, UpdateLog):
+                self._file.bounds = bounds
 
     def record_verdict(self, verdict: Verdict, sequence: int) -> None:
         """Settle the pending update. `sequence` is that of the coordinator's record."""
