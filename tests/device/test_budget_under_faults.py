@@ -10,8 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from sparsefed.budget.recipe import Recipe
-from sparsefed.budget.settings import Settings
+from sparsefed.device.metered_socket import MeteredSocket, Timeouts
 from sparsefed.device.routing.proxy import Proxy
 from sparsefed.device.transport import CHECK_IN_WIRE_BYTES
 from sparsefed.units import SECONDS_PER_DAY
@@ -20,20 +19,16 @@ from tests.support.devices import device_link
 from tests.support.devices.device_coordinator import ThreadedCoordinator
 from tests.support.devices.device_doubles import (
     VirtualDevice,
-    create_square_manifest,
     replace_credential,
-    run_devices,
 )
 from tests.support.devices.device_link import GATEWAY_ADDRESS, LinkFault, run_in_thread
+from tests.support.devices.trained_model import MANIFEST, SETTINGS, TIERS, install_trained_model
 from tests.support.polling import wait_until
 from tests.support.relays import Relay
 
 pytestmark = pytest.mark.integration
 
 DAILY_BYTES = 100_000
-MANIFEST = dataclasses.replace(create_square_manifest(700), widths=(1.0,))
-RECIPE = Recipe(server_rate=64.0, full_rate_update_count=1, weight_decay=0.0, uplink_density=0.03)
-SETTINGS = Settings(daily_bytes=100_000_000, round_seconds=3_600, quorum=1, recipe=RECIPE)
 # The last retransmission of a gateway, with this budget, comes 1.6 s after the one before it.
 QUIET_SECONDS = 2.0
 ERROR_PAGE_SCENARIOS = ("proxy", "portal")
@@ -87,13 +82,6 @@ def _require_namespaces():
     device_link.require_namespaces()
 
 
-def train_model(coordinator):
-    """Make the download of a new device larger than its budget."""
-    trainer = VirtualDevice(coordinator, coordinator.credentials[0])
-    run_devices([trainer], START_TIME + 0.6 * SECONDS_PER_DAY)
-    trainer.close()
-
-
 def spend_budget(device, generator, power_loss_probability):
     """Restart the device at once after each contact, until its meter allows no further one."""
     for _ in range(300):
@@ -139,13 +127,13 @@ def measure_day(
         device_link.limit_retransmission_timeout()
     host = device_link.IPV6_ADDRESSES[GATEWAY_ADDRESS] if has_ipv6 else GATEWAY_ADDRESS
     with contextlib.ExitStack() as stack:
-        coordinator = ThreadedCoordinator(directory, manifest, SETTINGS, [512] * 2, host)
+        coordinator = ThreadedCoordinator(directory, manifest, SETTINGS, TIERS, host)
         stack.enter_context(coordinator)
         if scenario == "offer":
             coordinator.restore_metadata(coordinator.copy_metadata())
             coordinator.manifest = MANIFEST  # The device's, whose host refuses any other.
         elif scenario not in ERROR_PAGE_SCENARIOS:
-            train_model(coordinator)
+            install_trained_model(coordinator, directory)
         coordinator.set_daily_bytes(daily_bytes)
         credential = dataclasses.replace(coordinator.credentials[1], daily_bytes=daily_bytes)
         device = VirtualDevice(coordinator, credential, timeout_seconds=1.2)
@@ -256,6 +244,29 @@ def test_budget_holds_if_the_link_duplicates_or_reorders_packets(tmp_path, daily
     )
     assert daily_bytes / 5 < interface_bytes <= daily_bytes
     assert device.runner.meter.get_spent_bytes() >= 0.95 * interface_bytes
+
+
+def measure_empty_connection(directory, copy_count):
+    """Return the bytes at the interface and in the meter, for a connection without a request."""
+    gateway_end = device_link.create_interface(GATEWAY_ADDRESS)
+    with (
+        ThreadedCoordinator(directory, MANIFEST, SETTINGS, TIERS, GATEWAY_ADDRESS) as coordinator,
+        Relay(coordinator.credentials[0].addresses[0], GATEWAY_ADDRESS) as load_balancer,
+    ):
+        device = VirtualDevice(coordinator, coordinator.credentials[0])
+        ends = [gateway_end, device_link.create_interface(device_link.DEVICE_ADDRESS)]
+        with device_link.FaultyRelay(ends, [], copy_count=copy_count) as relay:
+            meter = device.runner.meter
+            connection = MeteredSocket(socket.socket(), meter, Timeouts(30, 30), device.host, False)
+            connection.connect(load_balancer.server_address, CHECK_IN_WIRE_BYTES)
+            connection.close(None)
+            wait_for_stray_packets(relay)
+            return device_link.read_interface_bytes(), meter.get_spent_bytes()
+
+
+def test_meter_counts_the_copies_that_follow_a_confirmed_close(tmp_path):
+    interface_bytes, metered_bytes = run_in_thread(measure_empty_connection, tmp_path, 2)
+    assert metered_bytes >= 0.95 * interface_bytes
 
 
 def test_meter_reports_the_excess_of_a_link_that_repeats_each_packet_four_times(tmp_path):

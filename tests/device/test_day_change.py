@@ -7,9 +7,9 @@ import pytest
 from sparsefed.protocol.messages import Action
 from sparsefed.protocol.slack import FULL_SEGMENT_BYTES, compute_download_slack_bytes
 from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
-from tests.device.test_budget_under_faults import MANIFEST, SETTINGS, train_model
 from tests.support.devices.device_coordinator import ThreadedCoordinator
 from tests.support.devices.device_doubles import FaultySocket, VirtualDevice, run_devices
+from tests.support.devices.trained_model import MANIFEST, SETTINGS, train_model
 
 pytestmark = [pytest.mark.integration, pytest.mark.usefixtures("lose_only_final_replies")]
 

@@ -4,9 +4,9 @@ import dataclasses
 
 import pytest
 
-from tests.device.test_budget_under_faults import MANIFEST, SETTINGS, train_model
 from tests.support.devices.device_coordinator import ThreadedCoordinator
 from tests.support.devices.device_doubles import VirtualDevice, run_devices
+from tests.support.devices.trained_model import MANIFEST, SETTINGS, install_trained_model
 
 pytestmark = pytest.mark.usefixtures("lose_only_final_replies")
 
@@ -15,7 +15,7 @@ pytestmark = pytest.mark.usefixtures("lose_only_final_replies")
 @pytest.mark.parametrize("has_checked_in", [True, False])
 def test_download_for_a_raised_budget_has_full_segments(tmp_path, has_checked_in, is_reply_lost):
     with ThreadedCoordinator(tmp_path, MANIFEST, SETTINGS, [512] * 2) as coordinator:
-        train_model(coordinator)
+        install_trained_model(coordinator, tmp_path)
         coordinator.set_daily_bytes(10_000)
         credential = dataclasses.replace(coordinator.credentials[1], daily_bytes=10_000)
         device = VirtualDevice(coordinator, credential)
@@ -35,7 +35,7 @@ def test_download_for_a_raised_budget_has_full_segments(tmp_path, has_checked_in
 
 def raise_budget_before_a_repeat(tmp_path, daily_bytes):
     with ThreadedCoordinator(tmp_path, MANIFEST, SETTINGS, [512] * 2) as coordinator:
-        train_model(coordinator)
+        install_trained_model(coordinator, tmp_path)
         coordinator.set_daily_bytes(40_000)
         credential = dataclasses.replace(coordinator.credentials[1], daily_bytes=40_000)
         device = VirtualDevice(coordinator, credential)

@@ -4,9 +4,9 @@ import dataclasses
 
 import pytest
 
-from tests.device.test_budget_under_faults import MANIFEST, SETTINGS, train_model
 from tests.support.devices.device_coordinator import ThreadedCoordinator
 from tests.support.devices.device_doubles import VirtualDevice, run_devices
+from tests.support.devices.trained_model import MANIFEST, SETTINGS, install_trained_model
 
 DAILY_BYTES = 100_000
 
@@ -14,7 +14,7 @@ DAILY_BYTES = 100_000
 def measure_restores(directory, boot_count, final_seconds=0):
     """Return the wire bytes of a device that makes one contact between two restores."""
     with ThreadedCoordinator(directory, MANIFEST, SETTINGS, [512] * 2) as coordinator:
-        train_model(coordinator)
+        install_trained_model(coordinator, directory)
         coordinator.set_daily_bytes(DAILY_BYTES)
         credential = dataclasses.replace(coordinator.credentials[1], daily_bytes=DAILY_BYTES)
         device = VirtualDevice(coordinator, credential)

@@ -39,6 +39,10 @@ _OPENING_WIRE_BYTES = 600
 _CLOSING_PACKET_COUNT = 2
 # A FIN, its loss probe and its retransmissions within _CONNECT_TIMEOUT_SECONDS.
 _MAXIMUM_FIN_COUNT = 7
+# A peer's SYN-ACK, its acknowledgement of the FIN, and its own FIN.
+_PEER_CONTROL_PACKET_COUNT = 3
+# Short segments also count as copies, so a peer that sends only those must not cost the budget.
+_MAXIMUM_COPY_COUNT = 5
 _LOSS_OVERHEAD_DIVISOR = 14
 # A peer's segments have at most half the window, and this one does not split a handshake.
 _MINIMUM_HANDSHAKE_BUFFER_BYTES = 3_072
@@ -94,6 +98,7 @@ class _Counters(NamedTuple):
     segs_out: int
     segs_in: int
     data_segs_in: int
+    data_segs_out: int
     delivered: int
     bytes_sent: int
     bytes_retrans: int
@@ -101,7 +106,7 @@ class _Counters(NamedTuple):
     snd_wnd: int
 
 
-_TCP_INFO = struct.Struct("=B15xI4xI36xIII52xQII8xI36xI4xQQ8xII")
+_TCP_INFO = struct.Struct("=B15xI4xI36xIII52xQII8xII32xI4xQQ8xII")
 
 
 def estimate_wire_bytes(
@@ -356,8 +361,9 @@ class MeteredSocket:
         stray_bytes = 0
         if is_confirmed:
             wire_bytes += self._header_bytes
+            stray_bytes = self._bound_closing_copy_bytes(counters)
             if counters.state != _TCP_CLOSE:
-                stray_bytes = self._estimate_stray_bytes(self._count_in_flight_bytes(counters))
+                stray_bytes += self._estimate_stray_bytes(self._count_in_flight_bytes(counters))
         elif counters.segs_in:
             wire_bytes += _CLOSING_PACKET_COUNT * self._header_bytes
             stray_bytes = self._bound_stray_bytes(counters, wire_bytes, has_ended)
@@ -411,11 +417,24 @@ class MeteredSocket:
         packet_count += count_retransmissions(self._meter.daily_bytes, self.is_gateway)
         packet_count += _CLOSING_PACKET_COUNT * _MAXIMUM_FIN_COUNT
         wire_bytes = self._count_wire_bytes(counters) - self._committed_bytes
-        wire_bytes += packet_count * self._header_bytes
+        wire_bytes += packet_count * self._header_bytes + self._bound_closing_copy_bytes(counters)
         response_bytes = counters.bytes_received - self._response_start
         response_bytes += self._count_in_flight_bytes(counters)
         wire_bytes += self._estimate_retransmitted_bytes(response_bytes)
         return wire_bytes <= self._meter.get_remaining_bytes()
+
+    def _bound_closing_copy_bytes(self, counters: _Counters) -> int:
+        """Return what a link that duplicates packets adds to the exchange of FINs.
+
+        The socket's counters stop at the first copy of the peer's FIN. Each side acknowledges each
+        copy of the other's FIN, and the peer resets all copies of those acknowledgements but one.
+        """
+        expected_count = counters.data_segs_in - self._count_duplicate_segments(counters)
+        expected_count += counters.data_segs_out + _PEER_CONTROL_PACKET_COUNT
+        copy_count = min(max(round(counters.segs_in / expected_count), 1), _MAXIMUM_COPY_COUNT)
+        repeated_fin_count, repeated_acknowledgement_count = copy_count - 1, copy_count**2 - 1
+        packet_count = 2 * repeated_fin_count + (1 + copy_count) * repeated_acknowledgement_count
+        return packet_count * self._header_bytes
 
     def _count_unconfirmed_acknowledgements(self, counters: _Counters) -> int:
         """Return how many acknowledgements of the response may not have reached the peer."""
