@@ -1,17 +1,21 @@
 """A fleet that is larger than training needs: its other devices only download."""
 
+import dataclasses
 from collections import Counter, defaultdict
 from itertools import pairwise
 
 import pytest
+from msgspec.structs import replace
 
 from sparsefed.aggregation.screening import Assessment, UpdateScreen
+from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings
 from sparsefed.budget.sites import SiteSettings
 from sparsefed.coordinator.devices.records import Quarantine, Screening
 from sparsefed.coordinator.devices.totals.scanner import FleetScanner
 from sparsefed.coordinator.gateway import decision, selection
 from sparsefed.coordinator.state import scheduler
+from sparsefed.coordinator.state.control import refresh_plan, write_observations
 from sparsefed.protocol import priority
 from sparsefed.protocol.messages import Action, Reason
 from sparsefed.units import SECONDS_PER_HOUR
@@ -177,3 +181,30 @@ async def test_replies_spread_boots_and_the_retries_of_downloads(fleet, monkeypa
         assert reply.round_seconds == round_count * SECONDS_PER_HOUR
         is_affordable = reply.daily_bytes >= priority.MINIMUM_DAILY_BYTES
         assert reply.is_next_deferrable == (record.progress.is_download_only and is_affordable)
+
+
+@pytest.mark.parametrize("has_history", [True, False])
+async def test_fleet_that_returns_to_a_reduced_plan_does_not_exceed_the_cohort(
+    tmp_path, monkeypatch, has_history
+):
+    monkeypatch.setattr(selection, "MAXIMUM_COHORT_SIZE", cohort_limit := 20)
+    settings = Settings(daily_bytes=10**9, recipe=Recipe(maximum_daily_contacts=10_000))
+    harness = await CoordinatorHarness.create(tmp_path, (128,) * DEVICE_COUNT, settings)
+    for device in harness.devices if has_history else ():
+        await device.check_in()
+    view = await harness.read_view()
+    control = replace(view.control, participant_counts={128: 2})
+    control = refresh_plan(harness.context.manifest, dataclasses.replace(view, control=control))
+    assert await write_observations(harness.context, view, control)
+    schedule = scheduler.Schedule(control.plan, control.schedule_origin)
+    slot = schedule.get_slot(view.time + SECONDS_PER_HOUR) + 4
+    await harness.advance_time(schedule.get_check_in_time(slot, 0) - view.time)
+
+    replies = {device: await device.check_in() for device in harness.devices}
+
+    assert control.plan.cohort_size == 2
+    assert 0 < len(list_trainers(replies)) <= cohort_limit
+    booked_counts = Counter(schedule.get_slot(reply.next_check_in) for reply in replies.values())
+    assert max(booked_counts.values()) <= cohort_limit
+    assert max(booked_counts) <= slot + 2 * DEVICE_COUNT / cohort_limit
+    await harness.context.metadata.close()

@@ -2,12 +2,15 @@
 
 Each contact books the next one, as a turn or as a download only. A booking outlasts a change of the
 schedule. A turn expires after a few rounds, so returning devices cannot inflate a cohort.
+A plan that was reduced to a few participants schedules all of those at once, so they form groups.
 """
+
+import math
 
 from sparsefed.budget.planner import MAXIMUM_COHORT_SIZE
 from sparsefed.coordinator.devices.records import DeviceRecord
 from sparsefed.coordinator.gateway import privacy
-from sparsefed.coordinator.gateway.decision import RequestContext
+from sparsefed.coordinator.gateway.decision import ROLLBACK_SECONDS, RequestContext
 from sparsefed.coordinator.gateway.quarantine import (
     allow_probe,
     count_turn,
@@ -40,6 +43,8 @@ _IMMEDIATE_RANK_COUNT = 4
 _MAXIMUM_BOOKED_GAP_COUNT = 6
 # A busy device delays its check-in by two rounds, and may then need a retry.
 _TURN_ROUND_COUNT = 3
+# The rest is for devices that have returned earlier, and follow the reduced plan until it changes.
+_RETURNING_COHORT_SHARE = 0.5
 
 
 def is_due(context: RequestContext, record: DeviceRecord) -> bool:
@@ -58,6 +63,8 @@ def is_due(context: RequestContext, record: DeviceRecord) -> bool:
 def _has_turn(context: RequestContext, record: DeviceRecord) -> bool:
     """Return whether the contact of a device that is due may include training."""
     progress, schedule = record.progress, context.view.schedule
+    if _find_return_group(context, record)[0]:
+        return False
     is_booked = progress.selected_version is not None or not progress.is_download_only
     is_booked |= schedule.plan.contacts_per_turn == 1  # The plan has changed since the booking.
     if is_booked and not _is_turn_expired(context, record):
@@ -68,13 +75,43 @@ def _has_turn(context: RequestContext, record: DeviceRecord) -> bool:
 
 def _is_turn_expired(context: RequestContext, record: DeviceRecord) -> bool:
     """A fleet that fits into one cohort needs every update, so its turns never expire."""
-    plan, progress = context.view.control.plan, record.progress
+    control, plan, progress = context.view.control, context.view.control.plan, record.progress
     device_count = sum(tier.device_count for tier in plan.tiers.values())
+    if control.participant_counts is not None:
+        device_count = sum(control.device_counts.values())
     if (contact := progress.contact) is None or device_count <= MAXIMUM_COHORT_SIZE:
         return False
     start_time = contact.next_check_in if progress.selected_version is None else contact.time
     round_seconds = max(contact.round_seconds, plan.round_seconds)
     return context.time > start_time + _TURN_ROUND_COUNT * round_seconds
+
+
+def _find_return_group(context: RequestContext, record: DeviceRecord) -> tuple[int, int]:
+    """Return the periods until the group of a new or overdue device trains, and the group count.
+
+    The ranks of all enrolled devices wrap around the rings of a reduced plan. Each period is for
+    one group of laps, so the cohort stays bounded if all return before the leader counts them.
+    """
+    control, plan = context.view.control, context.view.control.plan
+    if control.participant_counts is None:
+        return 0, 1
+    tiers = plan.tiers
+    size = sum(count / tiers[tier].period_slots for tier, count in control.device_counts.items())
+    limit = max(MAXIMUM_COHORT_SIZE, math.ceil(plan.cohort_size))
+    if size <= limit or not (record.progress.contact is None or _is_turn_expired(context, record)):
+        return 0, 1
+    group_count = math.ceil(size / (_RETURNING_COHORT_SHARE * limit))
+    tier_plan = tiers[record.enrollment.tier]
+    lap = record.enrollment.rank // max(tier_plan.device_count, 1)
+    period_index = math.floor(context.view.schedule.get_slot(context.time) / tier_plan.period_slots)
+    return (lap - period_index) % group_count, group_count
+
+
+def _count_skipped_slots(context: RequestContext, record: DeviceRecord) -> int:
+    """Return the slots after the current one that precede the next period of the device's group."""
+    period_count, group_count = _find_return_group(context, record)
+    period_slots = context.view.control.plan.tiers[record.enrollment.tier].period_slots
+    return math.floor((period_count - 1) % group_count * period_slots)
 
 
 def find_exclusion(context: RequestContext, record: DeviceRecord, check_in: CheckIn) -> Reason:
@@ -158,10 +195,15 @@ def advance_due_time(
     elif record.progress.due_time is not None:
         earliest_time = max(earliest_time, record.progress.due_time)
     earliest_slot = max(current_slot + 1, schedule.get_first_slot_from(earliest_time))
+    # A group whose turn is later than this gets a download first, and so learns of a rollback.
+    slot_limit = math.ceil(ROLLBACK_SECONDS / 2 / schedule.plan.round_seconds)
+    is_postponed, skipped_count = divmod(_count_skipped_slots(context, record), slot_limit)
+    earliest_slot = max(earliest_slot, current_slot + 1 + skipped_count)
     gap_end = schedule.get_slot_start(current_slot) + gap_seconds
     first_slot = max(earliest_slot, schedule.get_first_slot_from(gap_end))
     tier, rank = record.enrollment.tier, record.enrollment.rank
     slot, is_turn = schedule.find_next_contact(tier, rank, first_slot)
+    is_turn &= not is_postponed
     if not is_turn and is_extra_probe_due(record, schedule.get_slot_start(slot)):
         record, is_turn = allow_probe(record), True
     is_bounded = has_bounded_interval(context, record)
