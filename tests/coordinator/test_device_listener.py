@@ -16,6 +16,7 @@ from sparsefed.coordinator.gateway import device_listener, handler, http_connect
 from sparsefed.coordinator.gateway.device_listener import serve_devices
 from sparsefed.coordinator.gateway.handler import Gateway
 from sparsefed.coordinator.gateway.http_connection import MAXIMUM_HEAD_BYTES
+from sparsefed.coordinator.gateway.steering import create_steering
 from sparsefed.device.transport import create_ssl_context, select_ssl_context
 from sparsefed.local_cluster.launcher import create_local_node
 from sparsefed.network.listening import create_server_socket
@@ -65,10 +66,10 @@ class Server:
         length = b"Content-Length: %d\r\n" % len(self.body)
         return request_line + b"\r\n" + headers + length + b"\r\n" + self.body
 
-    async def start(self):
+    async def start(self, steering=None):
         server_socket = create_server_socket("127.0.0.1", 0)
         self.address = server_socket.getsockname()
-        server = serve_devices(self.gateway, server_socket, self._server_context)
+        server = serve_devices(self.gateway, server_socket, self._server_context, steering=steering)
         await self._stack.enter_async_context(server)
 
     async def stop(self):
@@ -324,6 +325,32 @@ async def test_slow_uploads_that_fill_the_buffer_do_not_block_other_uploads(serv
     assert (await read_response(evicted[0]))[0] == 503
     for upload in oldest_uploads:
         await finish_upload(*upload)
+
+
+async def test_upload_counts_for_the_steering_from_its_assignment_until_its_verdict(server):
+    reader, writer = await server.connect(server.request)
+    size = (await read_reply(reader)).assignment.upload_bytes
+    assert server.gateway.get_upload_share() == size / handler.MAXIMUM_BUFFERED_UPLOAD_BYTES
+
+    writer.write(server.upload_start)
+    await finish_upload(reader, writer)
+    assert server.gateway.get_upload_share() == 0
+
+
+async def test_gateway_with_a_full_upload_buffer_leaves_connections_to_an_empty_one(
+    unstarted_server, monkeypatch
+):
+    monkeypatch.setattr(handler, "MAXIMUM_BUFFERED_UPLOAD_BYTES", 1)
+    server, (first, second) = unstarted_server, create_steering(2)
+    monkeypatch.setattr(first, "mark_busy", lambda: None)
+    await server.start(first)
+    second.claim_connections()
+    reader, _ = await server.connect(server.request)
+    assert await read_action(reader) is Action.TRAIN
+
+    await server.connect()  # The second gateway does not run, so the first accepts after a delay.
+
+    assert not second.is_claimed()
 
 
 async def test_request_below_the_minimum_rate_times_out(server, monkeypatch):

@@ -1,5 +1,6 @@
 """A gateway accepts connections only if all earlier ones are busy or do not accept them."""
 
+from itertools import count
 from types import SimpleNamespace
 
 from sparsefed.coordinator.gateway import steering
@@ -28,3 +29,21 @@ def test_gateways_join_in_order_and_leave_after_the_burst(monkeypatch):
     assert list_accepting(first, second, seconds=100) == [0]
     assert list_accepting() == [0]
     assert list_accepting() == [0, 1, 2]
+
+
+def test_gateway_moves_behind_those_with_emptier_upload_buffers(monkeypatch):
+    clock = SimpleNamespace(monotonic=count(1.0).__next__, thread_time=float)
+    monkeypatch.setattr(steering, "time", clock)
+    gateways = steering.create_steering(3)
+
+    def list_accepting(*buffer_shares):
+        for gateway, share in zip(gateways, buffer_shares, strict=True):
+            gateway.report_uploads(share)
+            gateway.claim_connections()
+        return [index for index, gateway in enumerate(gateways) if not gateway.is_claimed()]
+
+    assert list_accepting(0.4, 0, 0) == [0]
+    assert list_accepting(0.5, 0, 0) == [1]
+    assert list_accepting(0.5, 0.5, 0) == [2]
+    assert list_accepting(1.2, 0.9, 1.1) == [1]
+    assert list_accepting(0.3, 0.9, 0.1) == [0]

@@ -197,6 +197,7 @@ class Listener:
 
     def choose_delay(self, server_socket: socket.socket) -> float:
         """Return the seconds for which the waiting connections are left to other gateways."""
+        self._steering.report_uploads(self._gateway.get_upload_share())
         if self._steering.is_claimed():
             return _STANDBY_PAUSE_SECONDS
         if self._count_queued() < _SHORT_QUEUE_SIZE:

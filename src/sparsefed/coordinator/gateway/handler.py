@@ -118,6 +118,10 @@ class Gateway:
         """Return how many requests are waiting for the stores, as opposed to their devices."""
         return self._admission.count_waiting_requests() + self._credential_request_count
 
+    def get_upload_share(self) -> float:
+        """Return the part of the upload buffer that current and assigned uploads need."""
+        return self._uploads.count_demand_bytes() / MAXIMUM_BUFFERED_UPLOAD_BYTES
+
     def get_request_connections(self) -> Iterable[HttpConnection]:
         """Return those whose request has no response yet."""
         return self._requests.keys()
@@ -145,6 +149,7 @@ class Gateway:
 
     def handle_close(self, connection: HttpConnection) -> None:
         self.upload_deadlines.pop(connection, None)
+        self._uploads.expect_upload(connection, 0)
         if request := self._requests.get(connection):
             self._end_request(request)
 
@@ -244,6 +249,7 @@ class Gateway:
         assert head is not None
         payload_size = message.size if isinstance(message, UpdateHeader) else 0
         _check_content_length(request, signed, payload_size)
+        self._uploads.expect_upload(connection, 0)
         if head.is_simulated:
             request.clock = RequestClock(head.headers)
         if isinstance(message, CheckIn):
@@ -299,6 +305,7 @@ class Gateway:
         else:
             seconds = reply.assignment.deadline - reply.time
             self.upload_deadlines[connection] = time.monotonic() + seconds
+            self._uploads.expect_upload(connection, reply.assignment.upload_bytes)
         outcome = reply.verdict or reply.reason or reply.action
         self._send_response(request, outcome.name.lower(), message, parts)
 

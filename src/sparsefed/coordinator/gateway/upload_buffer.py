@@ -1,7 +1,7 @@
 """Bounds the memory of a gateway's uploads, and keeps slow uploads from holding all of it."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from typing import Generic, TypeVar
 
 UploadT = TypeVar("UploadT")
@@ -23,6 +23,18 @@ class UploadBuffer(Generic[UploadT]):
         self._total_bytes = 0
         # The start times of the uploads whose payloads are incomplete, oldest first.
         self._start_times: dict[UploadT, float] = {}
+        self._expected_sizes: dict[Hashable, int] = {}
+        self._expected_bytes = 0
+
+    def expect_upload(self, connection: Hashable, size: int) -> None:
+        """Record the `size` of an upload that is yet to start on `connection`, or 0 for none."""
+        self._expected_bytes += size - self._expected_sizes.pop(connection, 0)
+        if size:
+            self._expected_sizes[connection] = size
+
+    def count_demand_bytes(self) -> int:
+        """Return the size of the uploads in progress, and of the expected ones."""
+        return self._total_bytes + self._expected_bytes
 
     def add_upload(self, upload: UploadT, size: int, limit_bytes: int) -> None:
         """Count `size` toward `limit_bytes` until `release_upload`, or raise BufferFullError."""
