@@ -12,7 +12,12 @@ import pytest
 
 from sparsefed.cluster.config.creation import create_cluster
 from sparsefed.compression.codec import encode_dense
-from sparsefed.coordinator.gateway import device_listener, handler, http_connection
+from sparsefed.coordinator.gateway import (
+    connection_queue,
+    device_listener,
+    handler,
+    http_connection,
+)
 from sparsefed.coordinator.gateway.device_listener import serve_devices
 from sparsefed.coordinator.gateway.handler import Gateway
 from sparsefed.coordinator.gateway.http_connection import MAXIMUM_HEAD_BYTES
@@ -452,7 +457,7 @@ async def test_overloaded_gateway_sheds_the_oldest_queued_connection_and_serves_
     unstarted_server, monkeypatch
 ):
     monkeypatch.setattr(device_listener, "MAXIMUM_CONNECTION_COUNT", 2)
-    monkeypatch.setattr(device_listener, "_OVERLOAD_WAIT_SECONDS", -1)
+    monkeypatch.setattr(connection_queue, "_OVERLOAD_WAIT_SECONDS", -1)
     server = unstarted_server
     await server.start()
     reader, writer = await server.connect(server.request)

@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import errno
 import socket
 
@@ -15,11 +16,11 @@ async def test_accepting_pauses_while_no_descriptor_is_free():
     failure_times = []
 
     class ExhaustedSocket(socket.socket):
-        def accept(self):
+        def _accept(self):
             if len(failure_times) < 2:
                 failure_times.append(asyncio.get_running_loop().time())
                 raise OSError(errno.EMFILE, "Too many open files")
-            return super().accept()
+            return super()._accept()
 
     server_socket, accepted = ExhaustedSocket(), asyncio.Queue()
     server_socket.bind(("127.0.0.1", 0))
@@ -29,7 +30,7 @@ async def test_accepting_pauses_while_no_descriptor_is_free():
     with (
         accept_connections(server_socket, accepted.put_nowait),
         socket.create_connection(server_socket.getsockname()) as client,
-        await accepted.get() as connection,
+        contextlib.closing((await accepted.get())[0]) as connection,
     ):
         assert connection.getpeername() == client.getsockname()
     first_time, second_time = failure_times
@@ -42,7 +43,7 @@ async def test_connection_that_arrives_during_a_pause_is_accepted_after_it():
         for _ in range(3):
             with (
                 socket.create_connection(server_socket.getsockname()) as client,
-                await accepted.get() as connection,
+                contextlib.closing((await accepted.get())[0]) as connection,
             ):
                 assert connection.getpeername() == client.getsockname()
 

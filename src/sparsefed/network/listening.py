@@ -2,12 +2,15 @@
 
 import asyncio
 import contextlib
+import functools
 import socket
 from collections.abc import Awaitable, Callable, Iterator
 
 from sparsefed.network.connection_limit import PeerAddress
 
-_ACCEPTS_PER_LOOP_ITERATION = 256
+_ACCEPT_GROUP_SIZE = 32
+# One iteration of the event loop empties a full queue, in which new connections would be dropped.
+_GROUPS_PER_LOOP_ITERATION = 4_096 // _ACCEPT_GROUP_SIZE
 _RETRY_SECONDS = 0.1
 
 
@@ -45,16 +48,21 @@ def create_server_socket(host: str, port: int) -> socket.socket:
 @contextlib.contextmanager
 def accept_connections(
     server_socket: socket.socket,
-    on_accept: Callable[[socket.socket], None],
+    on_accept: Callable[[list[socket.SocketType]], None],
     get_pause_seconds: Callable[[], float] = float,
     get_delay_seconds: Callable[[], float] = float,
 ) -> Iterator[None]:
-    """Pass each connection to `on_accept` until the context exits and closes `server_socket`.
+    """Pass connections to `on_accept` until the context exits and closes `server_socket`.
 
-    After each burst, new connections wait in the kernel for `get_pause_seconds`. Each one also
+    After each burst, new connections wait in the kernel for `get_pause_seconds`. Each group also
     waits until `get_delay_seconds` returns 0.
     """
     loop, descriptor = asyncio.get_running_loop(), server_socket.fileno()
+    # `accept` adds a Python wrapper, which is a sixth of the cost of a connection that is shed.
+    accept_descriptor = server_socket._accept  # type: ignore[attr-defined]
+    create_socket = functools.partial(
+        socket.SocketType, server_socket.family, server_socket.type, 0
+    )
 
     def start_accepting() -> None:
         if server_socket.fileno() == descriptor:
@@ -64,13 +72,22 @@ def accept_connections(
         loop.remove_reader(descriptor)
         loop.call_later(seconds, start_accepting)
 
+    def accept_group() -> None:
+        sockets = []
+        try:
+            for _ in range(_ACCEPT_GROUP_SIZE):
+                sockets.append(create_socket(accept_descriptor()[0]))
+        finally:
+            if sockets:
+                on_accept(sockets)
+
     def accept_waiting_connections() -> None:
         try:
-            for _ in range(_ACCEPTS_PER_LOOP_ITERATION):
+            for _ in range(_GROUPS_PER_LOOP_ITERATION):
                 if seconds := get_delay_seconds():
                     pause_accepting(seconds)
                     return
-                on_accept(server_socket.accept()[0])
+                accept_group()
         except BlockingIOError:
             if seconds := get_pause_seconds():
                 pause_accepting(seconds)
@@ -96,12 +113,14 @@ def serve_connections(
         with contextlib.suppress(OSError):
             await serve(connected_socket, connected_socket.getpeername())
 
-    def start_task(connected_socket: socket.socket) -> None:
-        tasks.add(task := asyncio.create_task(serve_connection(connected_socket)))
-        task.add_done_callback(tasks.remove)
+    def start_tasks(sockets: list[socket.SocketType]) -> None:
+        for item in sockets:
+            connected_socket = socket.socket(item.family, item.type, fileno=item.detach())
+            tasks.add(task := asyncio.create_task(serve_connection(connected_socket)))
+            task.add_done_callback(tasks.remove)
 
     try:
-        with accept_connections(server_socket, start_task):
+        with accept_connections(server_socket, start_tasks):
             yield
     finally:
         for task in tasks:

@@ -4,9 +4,8 @@ One callback serves all ready sockets, a stage at a time: TLS input, then the ha
 leave together too. Under load the polls are spaced out, because code that runs for many connections
 in a row stays in the processor's caches. See journal/batch-gateway.md.
 
-A connection waits in a queue until the gateway has capacity. There it costs a descriptor, but no
-handshake and no buffer. One that its device has marked as deferrable moves on to a second queue,
-which gets only the capacity that the first leaves. See journal/overload.md.
+A connection waits in a `ConnectionQueue` until the gateway has capacity. The kernel's queue has no
+priorities, and drops what does not fit, so a busy gateway keeps that one empty.
 """
 
 import asyncio
@@ -18,16 +17,16 @@ import select
 import socket
 import struct
 import time
-from collections import OrderedDict, deque
+from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable, Iterable
 
 from OpenSSL import SSL
 
+from sparsefed.coordinator.gateway.connection_queue import ConnectionQueue
 from sparsefed.coordinator.gateway.handler import Gateway
 from sparsefed.coordinator.gateway.http_connection import HttpConnection
 from sparsefed.coordinator.gateway.steering import Steering, create_steering
 from sparsefed.network.listening import accept_connections
-from sparsefed.protocol.priority import CLIENT_HELLO_BYTES, is_deferrable
 from sparsefed.protocol.slack import GATEWAY_WINDOW_BYTES, MAXIMUM_BUFFER_BYTES
 
 MAXIMUM_CONNECTION_COUNT = 16_384
@@ -43,16 +42,13 @@ _DEFERRABLE_BACKLOG_SHARE = 2 / 3
 _HANDSHAKE_SECONDS = 1.0
 # Between two groups of handshakes, a busy process first finishes what it has started.
 _HANDSHAKE_GROUP_SIZE = 32
-# Once a connection has waited this long, the newest go first. The oldest are about to time out, so
-# their handshakes would be wasted.
-_OVERLOAD_WAIT_SECONDS = 0.5
 _CAPACITY_POLL_SECONDS = 0.005
 _EVENTS_PER_POLL = 512
 # Linux visits all sockets of an epoll that is added to the event loop's, so between pauses a timer
 # polls instead, until this many polls in a row have had no events.
 _MAXIMUM_EMPTY_POLL_COUNT = 16
 _STANDBY_PAUSE_SECONDS = 0.1
-# Further connections are left to the other gateways, unless many wait in the kernel's queue.
+# Further connections are left to the other gateways for one standby pause, unless many wait.
 _SHORT_QUEUE_SIZE = 64
 _LONG_KERNEL_QUEUE_SIZE = 512
 _QUEUE_SIZES = struct.Struct("24xII")  # Of a listening socket's TCP_INFO: current and maximum.
@@ -62,10 +58,6 @@ _MAXIMUM_SWEEP_SECONDS = 0.5
 # The other sweeps visit only the connections with a request.
 _FULL_SWEEP_SECONDS = 1.0
 _SHUTDOWN_SECONDS = 5
-_TCP_ESTABLISHED = b"\x01"
-
-_Queue = deque[tuple[socket.socket, float]]
-"""Sockets with their arrival times, oldest first."""
 
 
 @contextlib.asynccontextmanager
@@ -78,14 +70,14 @@ async def serve_devices(
 ) -> AsyncIterator["Listener"]:
     """Serve on `server_socket`. On exit, close it and finish the requests in progress.
 
-    `on_activity` is called after each new connection and each authenticated request.
+    `on_activity` is called after new connections and each authenticated request.
     """
     _set_gateway_window(server_socket)
     listener = Listener(gateway, tls_context, on_activity, steering or create_steering(1)[0])
     try:
         with accept_connections(
             server_socket,
-            listener.enqueue_connection,
+            listener.enqueue_connections,
             listener.choose_pause,
             functools.partial(listener.choose_delay, server_socket),
         ):
@@ -101,17 +93,6 @@ def _set_gateway_window(server_socket: socket.socket) -> None:
     if server_socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) < 2 * GATEWAY_WINDOW_BYTES:
         server_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, MAXIMUM_BUFFER_BYTES)
     server_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, GATEWAY_WINDOW_BYTES)
-
-
-def _is_overloaded(queue: _Queue) -> bool:
-    return bool(queue) and time.monotonic() - queue[0][1] > _OVERLOAD_WAIT_SECONDS
-
-
-def _peek_input(connected_socket: socket.socket) -> bytes:
-    try:
-        return connected_socket.recv(CLIENT_HELLO_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT)
-    except OSError:
-        return b""
 
 
 class Listener:
@@ -130,8 +111,11 @@ class Listener:
         self._tls_context = tls_context
         self._loop = asyncio.get_running_loop()
         descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
-        self._connection_limit = min(MAXIMUM_CONNECTION_COUNT, descriptor_limit * _DESCRIPTOR_SHARE)
-        self._queue, self._deferred_queue = _Queue(), _Queue()
+        self._connection_limit = min(
+            MAXIMUM_CONNECTION_COUNT, int(descriptor_limit * _DESCRIPTOR_SHARE)
+        )
+        self._queue = ConnectionQueue()
+        self._delay_end_time = math.inf
         self._connections: dict[int, HttpConnection] = {}
         # The connections that a new one may replace, from the longest idle one on.
         self._idle_connections: OrderedDict[HttpConnection, None] = OrderedDict()
@@ -152,9 +136,7 @@ class Listener:
 
     async def stop(self) -> None:
         self._all_closed = self._loop.create_future()
-        for queue in (self._queue, self._deferred_queue):
-            while queue:
-                queue.pop()[0].close()
+        self._queue.close_all()
         for connection in [*self._idle_connections, *self._training_connections.values()]:
             connection.close()
         try:
@@ -173,25 +155,23 @@ class Listener:
         for connection in list(self._connections.values()):
             connection.reset()
 
-    def enqueue_connection(self, connected_socket: socket.socket) -> None:
+    def enqueue_connections(self, sockets: list[socket.SocketType]) -> None:
         self._on_activity()
-        if self._count_queued() + len(self._connections) >= self._connection_limit:
-            if self._deferred_queue:
-                self._deferred_queue.popleft()[0].close()
-            elif _is_overloaded(self._queue):
-                self._queue.popleft()[0].close()
-            elif self._idle_connections:
+        queue = self._queue
+        queue.add_connections(sockets)
+        excess_count = len(queue) + len(self._connections) - self._connection_limit
+        for _ in range(queue.shed_connections(excess_count)):
+            if self._idle_connections:
                 next(iter(self._idle_connections)).close()
             else:
-                connected_socket.close()  # The device tries another node.
-                return
-        self._queue.append((connected_socket, time.monotonic()))
+                queue.close_newest()  # The device tries another node.
         if self._start_timer is None:
             self._start_timer = self._loop.call_soon(self._start_connections)
 
     def choose_pause(self) -> float:
         """Return the seconds for which no connection is accepted, now that none waits."""
         self._steering.claim_connections()
+        self._delay_end_time = math.inf
         # During a pause, a busy gateway would take this one's share of the connections.
         return self._gateway.pacer.choose_pause() if self._steering.is_load_light() else 0
 
@@ -200,14 +180,17 @@ class Listener:
         self._steering.report_uploads(self._gateway.get_upload_share())
         if self._steering.is_claimed():
             return _STANDBY_PAUSE_SECONDS
-        if self._count_queued() < _SHORT_QUEUE_SIZE:
+        if len(self._queue) < _SHORT_QUEUE_SIZE:
             return 0
         self._steering.mark_busy()
+        self._delay_end_time = min(self._delay_end_time, time.monotonic() + _STANDBY_PAUSE_SECONDS)
+        if time.monotonic() >= self._delay_end_time or self._queue.is_overloaded():
+            return 0
         info = server_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _QUEUE_SIZES.size)
         size, maximum_size = _QUEUE_SIZES.unpack(info)
-        is_short = size < min(maximum_size / 2, _LONG_KERNEL_QUEUE_SIZE)
-        is_overloaded = _is_overloaded(self._queue) or _is_overloaded(self._deferred_queue)
-        return _CAPACITY_POLL_SECONDS if is_short and not is_overloaded else 0
+        return (
+            _CAPACITY_POLL_SECONDS if size < min(maximum_size / 2, _LONG_KERNEL_QUEUE_SIZE) else 0
+        )
 
     def schedule_flush(self, connection: HttpConnection) -> None:
         if not self._unflushed:
@@ -242,24 +225,15 @@ class Listener:
         if self._all_closed is not None and not self._connections:
             self._all_closed.set_result(None)
 
-    def _count_queued(self) -> int:
-        return len(self._queue) + len(self._deferred_queue)
-
     def _start_connections(self) -> None:
-        self._start_timer, started = None, list[HttpConnection]()
-        backlog_count, deferred_queue = self._count_backlog(), self._deferred_queue
-        for queue, share in ((self._queue, 1), (deferred_queue, _DEFERRABLE_BACKLOG_SHARE)):
-            count = min(share * _MAXIMUM_BACKLOG_COUNT - backlog_count, _HANDSHAKE_GROUP_SIZE)
-            take_entry = queue.pop if _is_overloaded(queue) else queue.popleft
-            while queue and len(started) < count:
-                entry = take_entry()
-                client_hello = _peek_input(entry[0]) if queue is not deferred_queue else None
-                if client_hello and is_deferrable(client_hello):
-                    deferred_queue.append(entry)
-                # A silent connection does not hold up the queue.
-                elif connection := self._create_connection(entry[0], client_hello != b""):
-                    started.append(connection)
-        if self._count_queued():
+        self._start_timer, backlog_count = None, self._count_backlog()
+        count, deferrable_count = (
+            min(round(share * _MAXIMUM_BACKLOG_COUNT) - backlog_count, _HANDSHAKE_GROUP_SIZE)
+            for share in (1, _DEFERRABLE_BACKLOG_SHARE)
+        )
+        entries = self._queue.take_connections(count, deferrable_count)
+        started = [self._create_connection(*entry) for entry in entries]
+        if self._queue:
             delay = 0 if started else _CAPACITY_POLL_SECONDS
             self._start_timer = self._loop.call_later(delay, self._start_connections)
         if self._sweep_timer is None and started:
@@ -267,18 +241,14 @@ class Listener:
         self._handle_inputs([item for item in started if item.handle_events()])
 
     def _create_connection(
-        self, connected_socket: socket.socket, has_input: bool
-    ) -> HttpConnection | None:
-        state = connected_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)
-        if state != _TCP_ESTABLISHED:  # The device's timeout has passed.
-            connected_socket.close()
-            return None
+        self, connected_socket: socket.SocketType, has_input: bool
+    ) -> HttpConnection:
         connected_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
         connection = HttpConnection(self, self._tls_context, connected_socket)
         connection.limit_retransmissions(self._gateway.smallest_daily_bytes)
         self._connections[connection.descriptor] = connection
         self._idle_connections[connection] = None
-        if has_input:
+        if has_input:  # A silent connection does not hold up the queue.
             self._handshake_start_times[connection] = time.monotonic()
         return connection
 

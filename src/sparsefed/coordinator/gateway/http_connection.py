@@ -110,7 +110,7 @@ class ConnectionOwner(Protocol):
 
 class HttpConnection:
     def __init__(
-        self, owner: ConnectionOwner, tls_context: SSL.Context, connected_socket: socket.socket
+        self, owner: ConnectionOwner, tls_context: SSL.Context, connected_socket: socket.SocketType
     ) -> None:
         connected_socket.setblocking(False)
         self.descriptor: Final = connected_socket.fileno()
