@@ -104,3 +104,8 @@ A contact now fails after the agent's four attempts, and its device returns afte
 In a fleet with a `boot_spread_seconds` and a budget of at least 1 MB, an agent without a pending update marks a connection as **deferrable**
 if its contact is booked as a download, or is overdue after a boot. It offers the ALPN protocol `d`, for 8 bytes. A gateway serves all other
 waiting connections first, and closes deferrable ones first. Agents of 0.3.1 mark none.
+
+## The collapse at three times the capacity
+
+**Question for a 32-core VM:** with three nodes on a core each and seven cores of load, which share of the peak remains at three and five times the capacity, and where
+does the gateway's time go? Eight shared cores cannot generate 50,000 connections a second beside the nodes.

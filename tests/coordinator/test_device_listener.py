@@ -35,6 +35,7 @@ from sparsefed.protocol.messages import (
     Verdict,
     compute_digest,
 )
+from tests.support.polling import select_readable
 
 pytestmark = pytest.mark.integration
 
@@ -280,6 +281,34 @@ async def test_deferrable_connection_gets_only_the_capacity_that_others_leave(un
     server.writers.append(writer)
     writer.write(server.request)
     assert (await read_response(reader))[0] == 200
+
+
+async def test_busy_gateway_empties_the_kernel_queue_and_sheds_only_deferrable_connections(
+    unstarted_server, monkeypatch
+):
+    monkeypatch.setattr(device_listener, "MAXIMUM_CONNECTION_COUNT", limit := 80)
+    monkeypatch.setattr(connection_queue, "_OVERLOAD_WAIT_SECONDS", 3600)
+    server, outgoing = unstarted_server, ssl.MemoryBIO()
+    with contextlib.suppress(ssl.SSLWantReadError):
+        context = select_ssl_context(server.tls_context, is_deferrable=True)
+        context.wrap_bio(ssl.MemoryBIO(), outgoing).do_handshake()
+    client_hello = outgoing.read()
+    server.gateway.count_waiting_requests = lambda: 10_000
+    await server.start()
+
+    with contextlib.ExitStack() as stack:
+        # The event loop does not run meanwhile, so all arrive in the kernel's queue.
+        regular, *deferrable = (
+            stack.enter_context(socket.create_connection(server.address)) for _ in range(limit + 40)
+        )
+        for client in deferrable:
+            client.sendall(client_hello)
+        deferrable[39].setblocking(False)
+        with pytest.raises(ConnectionResetError):
+            async with asyncio.timeout(60):
+                await asyncio.get_running_loop().sock_recv(deferrable[39], 1)
+
+        assert select_readable([regular, *deferrable[40:]], 0) == []
 
 
 async def test_silent_connections_do_not_block_the_queue(unstarted_server, monkeypatch):

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from sparsefed.device.meter import load_meter_state
 from sparsefed.device.observer import Observer
 from sparsefed.device.routing import hedging
+from sparsefed.device.transport import select_ssl_context
 from tests.support.devices import device_link
 from tests.support.devices.device_coordinator import ThreadedCoordinator
 from tests.support.devices.device_doubles import (
@@ -67,6 +68,22 @@ def test_hedge_leaves_a_paused_node(start_fleet, monkeypatch, stage):
     assert coordinator.read_record(0).progress.receipt.sequence == 1
     extra_bytes = device.runner.meter.get_spent_bytes() - device.daily_wire_bytes.total()
     assert 0 <= extra_bytes <= hedging._HEDGE_WIRE_BYTES
+
+
+def test_hedge_of_a_handshake_is_deferrable(start_fleet, monkeypatch):
+    _, [device] = start_fleet(SETTINGS)
+    marks = []
+
+    def select_context(context, is_deferrable):
+        marks.append(is_deferrable)
+        return select_ssl_context(context, is_deferrable)
+
+    monkeypatch.setattr("sparsefed.device.transport.select_ssl_context", select_context)
+    with add_nodes(device) as nodes:
+        nodes[0].is_paused = True
+        run_until_acknowledged(device)
+
+    assert marks == [False, True]
 
 
 def test_hedge_leaves_a_machine_that_answers_no_syn(start_fleet):

@@ -219,6 +219,26 @@ def test_overdue_device_of_a_large_fleet_marks_only_its_first_connection(
     assert device.observer.failures == []
 
 
+@pytest.mark.parametrize(("is_deferrable", "is_quick"), [(True, False), (False, True)])
+def test_second_timeout_of_a_deferrable_contact_ends_the_quick_retries(
+    start_fleet, monkeypatch, is_deferrable, is_quick
+):
+    _, [device] = start_fleet(Settings(daily_bytes=10_000_000, round_seconds=SECONDS_PER_HOUR))
+    replace_credential(device, addresses=[f"127.0.0.1:{port}" for port in (1, 2, 3)])
+    device.runner._schedule.is_deferrable, times = is_deferrable, []
+
+    def time_out(*_):
+        times.append(device.host.get_uptime())
+        raise TimeoutError
+
+    monkeypatch.setattr("sparsefed.device.metered_socket.MeteredSocket.connect", time_out)
+    while len(times) < 3:
+        device.run_step()
+
+    assert times[1] == times[0]
+    assert (times[2] - times[1] < 15) == is_quick
+
+
 def test_device_fails_over_to_the_next_address(start_fleet):
     _, [device] = start_fleet()
     with socket.socket() as unused:

@@ -476,7 +476,11 @@ class Runner:
         budget_share = (self.meter.get_spent_bytes() - earlier_bytes) / self.meter.get_share_bytes()
         deadline = self._deadline if self._agent.updates.pending else math.inf
         is_isolated = isinstance(error, StatusError) and error.is_node_isolated
-        self._schedule.back_off(minimum_seconds, budget_share, deadline, is_failover, is_isolated)
+        is_deferrable = self._transport.is_deferrable and self._agent.updates.pending is None
+        was_deferred = is_deferrable and isinstance(error, TimeoutError)
+        self._schedule.back_off(
+            minimum_seconds, budget_share, deadline, is_failover, is_isolated, was_deferred
+        )
 
 
 def generate_steps(start_steps: Callable[[], Iterator[float]], host: Host) -> Iterator[float]:

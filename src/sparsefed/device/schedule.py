@@ -19,6 +19,9 @@ _FIRST_BACKOFF_SECONDS = 1.0
 # Retries in the same round, after which a device returns only at its time in a later round.
 QUICK_RETRY_COUNT = 3
 FAILOVER_COUNT = 2
+# An overloaded gateway leaves deferrable connections unanswered, and so looks like a paused one.
+# After a second such timeout, overload is the likelier cause, and a quick retry would add to it.
+_OVERLOAD_BACKOFF_SECONDS = 15.0
 # An isolated node, or another one, usually has a quorum within seconds. These retries precede the
 # backoff, and together cost at most 2% of the daily budget.
 _ISOLATION_RETRY_COUNT = 8
@@ -143,13 +146,17 @@ class ContactSchedule:
         deadline: float,
         is_failover: bool = False,
         is_isolated: bool = False,
+        was_deferred: bool = False,
     ) -> None:
         """Wait after a failed attempt that cost `budget_share` of the daily budget.
 
         `deadline` is that of the pending update, or else infinite. With `is_failover`, the next
         attempt goes to another node, so one of the quick retries starts at once. `is_isolated`
-        means that the node has answered that it reaches no quorum.
+        means that the node has answered that it reaches no quorum. `was_deferred` means that a
+        deferrable connection has timed out.
         """
+        if was_deferred and self._failure_count:
+            minimum_seconds, is_failover = max(minimum_seconds, _OVERLOAD_BACKOFF_SECONDS), False
         minimum_seconds = min(minimum_seconds, _MAXIMUM_BACKOFF_SECONDS)
         self._due_wall_time = math.inf
         now, jitter = self._host.get_uptime(), self._generator.uniform(1, 2)

@@ -269,12 +269,14 @@ class Transport:
         self.close()
         self._meter, self._host, start = meter, host, host.get_uptime()
         self._has_response = False
-        open_connection = partial(self._open_connection, wire_bytes)
+        hedge = self._create_hedge(partial(self._open_connection, wire_bytes, is_deferrable=True))
         with suppress(_HedgeAnsweredError):
-            open_connection(self._create_hedge(open_connection))
+            self._open_connection(wire_bytes, hedge)
         self._hedge_policy.handshake_seconds = host.get_uptime() - start
 
-    def _open_connection(self, wire_bytes: int, hedge: Hedge | None = None) -> None:
+    def _open_connection(
+        self, wire_bytes: int, hedge: Hedge | None = None, is_deferrable: bool = False
+    ) -> None:
         meter, host = self._meter, self._host
         wire_bytes += self.tunnel_bytes
         meter.require_bytes(wire_bytes)
@@ -310,7 +312,7 @@ class Transport:
         if self._proxy:
             self._proxy.open_tunnel(self._socket, gateway)
         self._stream = _TlsStream(
-            select_ssl_context(self.context, self.is_deferrable), self._socket
+            select_ssl_context(self.context, is_deferrable or self.is_deferrable), self._socket
         )
         try:
             self._stream.perform_handshake()

@@ -19,7 +19,7 @@ import struct
 import time
 from collections.abc import Sequence
 from http import HTTPStatus
-from typing import Final, Protocol
+from typing import Final, Protocol, cast
 
 import httptools
 from OpenSSL import SSL
@@ -119,7 +119,7 @@ class HttpConnection:
         self.has_responded = False
         self._owner = owner
         self._socket = connected_socket
-        self._tls = SSL.Connection(tls_context, connected_socket)
+        self._tls = SSL.Connection(tls_context, cast(socket.socket, connected_socket))
         self._tls.set_accept_state()
         self._events = select.EPOLLIN
         self._is_between_records = False

@@ -1,8 +1,9 @@
 """Decides when a device repeats a silent request on a connection to another gateway.
 
 Only two waits are hedged, because only they can meet a node that has failed earlier: the handshake,
-and the interim response that asks for a payload after training. A gateway gives both at once, also
-while a commit is slow, so a busy cluster gets no repeated requests. See journal/hedging.md.
+and the interim response that asks for a payload after training. A gateway gives the latter at once,
+also while a commit is slow. A busy one delays handshakes, so their hedges are deferrable, and get
+only capacity that is spare. See journal/hedging.md.
 """
 
 import math
