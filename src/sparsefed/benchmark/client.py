@@ -46,6 +46,8 @@ _MAXIMUM_TIMEOUT_SECONDS = 30.0
 _FIRST_BACKOFF_SECONDS = 0.05
 _MAXIMUM_BACKOFF_SECONDS = 5.0
 _REPORTED_ERROR_PERCENT = 90
+# A later process would hedge and time out by its own delay, and so fall further behind.
+_MAXIMUM_SHEDDABLE_DELAY_SECONDS = 0.1
 _HOST, _GENERATOR = Host(), random.Random()
 
 
@@ -75,6 +77,8 @@ class Arrival(NamedTuple):
     attempt_limit: float = math.inf
     """After so many failed attempts, a device without a pending update gives up."""
     is_deferrable: bool = False
+    is_sheddable: bool = False
+    """Whether it is a download during a planned overload, which may remain unanswered."""
 
 
 @dataclass
@@ -104,6 +108,7 @@ class ContactResult:
     """What the gateways have sent in all attempts, without TCP/IP headers."""
     has_failed: bool = False
     """Whether it has ended at its `attempt_limit`. If so, its latencies are lower bounds."""
+    is_sheddable: bool = False
     retry_count: int = 0
     hedge_count: int = 0
     download_digest: int = 0
@@ -138,7 +143,7 @@ class ReplayContact:
         self._device = device = arrival.device
         self._endpoints = endpoints
         self._get_payload = get_payload
-        self._result = ContactResult(device)
+        self._result = ContactResult(device, is_sheddable=arrival.is_sheddable)
         self._pending: UpdateHeader | None = None
         self._payload = b""
         self._start_time = self._reply_time = 0.0
@@ -148,6 +153,7 @@ class ReplayContact:
         self._connections: list[Connection] = []
         """Of the current attempt. The last one is in use."""
         self._hedge_policy = HedgePolicy()
+        self._is_hedging_handshake = False
         self._schedule: ContactSchedule | None = None
 
     async def run(self) -> ContactResult:
@@ -156,6 +162,9 @@ class ReplayContact:
         self._result.start_time = self._start_time
         if (seconds := self._start_time - time.monotonic()) > 0:
             await asyncio.sleep(seconds)
+        elif self._arrival.is_sheddable and -seconds > _MAXIMUM_SHEDDABLE_DELAY_SECONDS:
+            self._result.has_failed = True
+            return self._result
         async with asyncio.timeout(_CONTACT_TIMEOUT_SECONDS):
             while True:
                 try:
@@ -166,8 +175,9 @@ class ReplayContact:
                     if error.status != HTTPStatus.SERVICE_UNAVAILABLE:
                         raise ConnectionError(str(error)) from None
                     seconds = self._record_failure(error.retry_seconds, error.is_node_isolated)
-                except OSError:
-                    seconds = self._record_failure(0, is_isolated=False)
+                except OSError as error:
+                    was_deferred = self._is_deferrable() and isinstance(error, TimeoutError)
+                    seconds = self._record_failure(0, was_deferred=was_deferred)
                 if self._result.has_failed:
                     break
                 await asyncio.sleep(seconds)
@@ -178,7 +188,12 @@ class ReplayContact:
         )
         return self._result
 
-    def _record_failure(self, retry_after_seconds: float, is_isolated: bool) -> float:
+    def _is_deferrable(self) -> bool:
+        return self._arrival.is_deferrable and self._pending is None
+
+    def _record_failure(
+        self, retry_after_seconds: float, is_isolated: bool = False, was_deferred: bool = False
+    ) -> float:
         """Return the seconds until the next attempt."""
         result = self._result
         pass_count = result.retry_count // len(self._endpoints.addresses)
@@ -191,7 +206,9 @@ class ReplayContact:
         )
         has_alternative = result.retry_count < len(self._endpoints.addresses)
         is_failover = has_alternative and (result.retry_count == 1 or not retry_after_seconds)
-        schedule.back_off(retry_after_seconds, 0.0, math.inf, is_failover, is_isolated)
+        schedule.back_off(
+            retry_after_seconds, 0.0, math.inf, is_failover, is_isolated, was_deferred
+        )
         is_exhausted = schedule.failure_count >= self._arrival.attempt_limit
         result.has_failed = is_exhausted and not self._pending
         # The verification needs the verdict, for which an agent would wait until a later round.
@@ -202,7 +219,7 @@ class ReplayContact:
         """Return False if the contact continues on another connection."""
         endpoints, start_time = self._endpoints, time.monotonic()
         try:
-            await self._run_hedged(self._open_connection(), self._open_connection)
+            await self._run_hedged(self._open_connection(), self._hedge_handshake)
             self._hedge_policy.handshake_seconds = time.monotonic() - start_time
             if self._reconnects and self._pending is not None:
                 self._reconnects = False
@@ -244,13 +261,20 @@ class ReplayContact:
             seconds *= TIMEOUT_GROWTH_FACTOR ** min(max(failure_count - 1, 0), 3)
             seconds = min(seconds, _MAXIMUM_TIMEOUT_SECONDS)
         address = self._addresses[self._address_index % len(self._addresses)]
-        is_deferrable = self._arrival.is_deferrable and self._pending is None
+        is_deferrable = self._is_deferrable() or self._is_hedging_handshake
         context = select_ssl_context(endpoints.tls_context, is_deferrable)
         connection = await open_connection(
             address, context, seconds, endpoints.has_agent_options, endpoints.process_count
         )
         self._connections.append(connection)
         return connection
+
+    async def _hedge_handshake(self) -> Connection:
+        self._is_hedging_handshake = True
+        try:
+            return await self._open_connection()
+        finally:
+            self._is_hedging_handshake = False
 
     def _can_hedge(self) -> bool:
         has_alternative = len(self._endpoints.addresses) > 1 and not self._result.retry_count

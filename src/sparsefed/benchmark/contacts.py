@@ -28,6 +28,7 @@ ARRIVAL_DTYPE = np.dtype(
         ("uplink_bytes_per_second", "f4"),
         ("attempt_limit", "f4"),
         ("is_deferrable", "?"),
+        ("is_sheddable", "?"),
     ]
 )
 _CONTACT_FIELDS = {
@@ -44,6 +45,7 @@ _CONTACT_FIELDS = {
     "reason": "u1",
     "is_current": "?",
     "has_failed": "?",
+    "is_sheddable": "?",
     "uplink_bytes": "u4",
     "downlink_bytes": "u4",
     "egress_bytes": "u4",

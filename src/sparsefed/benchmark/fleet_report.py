@@ -23,6 +23,7 @@ from sparsefed.benchmark.contacts import (
 from sparsefed.benchmark.device_table import Rows
 from sparsefed.benchmark.fleet import is_sum_recorded
 from sparsefed.benchmark.leader_fault import is_version_of_round, summarize_fault_latencies
+from sparsefed.benchmark.overload import summarize_overload
 from sparsefed.benchmark.storm import StormResult, summarize_storm
 from sparsefed.benchmark.trained_updates import sum_payloads
 from sparsefed.coordinator.models.records import VersionRecord
@@ -94,7 +95,10 @@ def _decode_array(_: object, content: bytes) -> Any:
 def create_report(
     results: Sequence[ShardResult], fault_time: float | None = None
 ) -> dict[str, Any]:
-    """`fault_time` is the Unix time of an external fault."""
+    """`fault_time` is the Unix time of an external fault.
+
+    The downloads of an overload count only for the figures that are named after it.
+    """
     first = min(results, key=lambda result: result.shard_index)
     indices = sorted(result.shard_index for result in results)
     if len({result.start_time for result in results}) > 1:
@@ -102,6 +106,7 @@ def create_report(
     if indices != list(range(first.shard_count)):
         raise InputError(f"expected one result of each of {first.shard_count} shards: {indices}")
     contacts = np.concatenate([result.contacts for result in results])
+    overload_figures, contacts = summarize_overload(contacts), contacts[~contacts["is_sheddable"]]
     is_acknowledged = contacts["acknowledged_shell_count"] > 0
     if not is_acknowledged.any():
         raise InputError(
@@ -126,6 +131,7 @@ def create_report(
         **summarize_contacts(contacts),
         **(_summarize_fault(results, contacts, fault_time) if fault_time else {}),
         **(summarize_storm(storms, first.round_seconds) if storms else {}),
+        **overload_figures,
         "unacknowledged_counts": {Reason(key).name.lower(): n for key, n in reasons.items()},
         "shed_share": shed_share,
         "is_correct": is_correct,

@@ -23,6 +23,7 @@ from sparsefed.benchmark.fleet import ReplayFleet
 from sparsefed.benchmark.fleet_report import ShardResult
 from sparsefed.benchmark.leader_fault import LeaderFault, observe_publications
 from sparsefed.benchmark.load import LoadGenerator
+from sparsefed.benchmark.overload import Overload
 from sparsefed.benchmark.resources import ResourceMonitor
 from sparsefed.benchmark.sites import Sites
 from sparsefed.benchmark.storm import Storm
@@ -74,6 +75,7 @@ class FleetOptions:
     shard_index: int = 0
     shard_count: int = 1
     has_external_fault: bool = False
+    overload: Overload | None = None
 
     def __post_init__(self) -> None:
         if not 0 <= self.shard_index < self.shard_count:
@@ -93,6 +95,8 @@ class FleetOptions:
             raise InputError(f"storm_share {self.storm_share:g} must be between 0 and 1")
         if self.training_share < 1 and self.contacts_per_second is None:
             raise InputError("training_share needs contacts_per_second")
+        if self.overload and self.contacts_per_second is None:
+            raise InputError("overload_factor needs contacts_per_second")
         maximum_rate = self.device_count / _MINIMUM_ROUND_SECONDS
         if (self.contacts_per_second or 0) > maximum_rate:
             raise InputError(
@@ -362,6 +366,15 @@ class FleetBenchmark:
             return None
         return Storm(traffic, self._storm_numbers, round_count)
 
+    def _count_surplus_downloads(self, slot: int) -> int | None:
+        """Return None outside the overload."""
+        options, round_seconds = self._options, self._plan.round_seconds
+        if not (options.overload and options.overload.includes_round(slot, round_seconds)):
+            return None
+        assert options.contacts_per_second is not None
+        rate = (options.overload.factor - 1) * options.contacts_per_second
+        return round(rate * round_seconds / options.shard_count)
+
     def _run_traffic(self, traffic: Traffic, end_time: float, storm: Storm | None = None) -> Rows:
         """Return the contacts that start before `end_time`, once all have ended."""
         batches: list[Rows] = []
@@ -379,7 +392,7 @@ class FleetBenchmark:
 
         for slot in range(traffic.schedule.get_first_slot_from(end_time)):
             collect_contacts(traffic.schedule.get_slot_start(slot))
-            arrivals = traffic.create_round(slot)
+            arrivals = traffic.create_round(slot, self._count_surplus_downloads(slot))
             if storm:
                 arrivals = np.concatenate([arrivals, storm.create_round(slot)])
             self._load.start_arrivals(arrivals[arrivals["time"] < end_time])

@@ -73,15 +73,15 @@ class Traffic:
         )
         return np.fromiter(numbers, np.int64)
 
-    def create_round(self, slot: int) -> Rows:
-        """Return the arrivals of `slot`."""
+    def create_round(self, slot: int, surplus_count: int | None = None) -> Rows:
+        """Return the arrivals of `slot`. During an overload, `surplus_count` more download."""
         sites, slots = self._sites, self._slots
         sites.advance_round()
         for later_slot in range(self._scheduled_slot_count, slot + 2):
             numbers = self.list_scheduled_devices(later_slot)
             slots[numbers[slots[numbers] == _UNSCHEDULED_SLOT]] = later_slot
         self._scheduled_slot_count = slot + 2
-        downloads = self._select_downloads(slot)
+        downloads = self._select_downloads(slot, surplus_count or 0)
         numbers = np.flatnonzero((slots <= slot) & (slots != _BUSY_SLOT))
         numbers = numbers[sites.is_online[sites.indices[numbers]]]
         # The devices that an outage has held back check in at the same moment.
@@ -97,6 +97,7 @@ class Traffic:
         numbers = np.concatenate([numbers, downloads])
         arrivals = self.create_arrivals(numbers, times, self._draw_versions(slot, numbers))
         arrivals["is_deferrable"][len(numbers) - len(downloads) :] = True
+        arrivals["is_sheddable"] = arrivals["is_deferrable"] & (surplus_count is not None)
         return arrivals
 
     def create_arrivals(
@@ -125,6 +126,8 @@ class Traffic:
         numbers = finished.contacts["number"][finished.contacts["has_failed"]]
         slot_count = math.ceil(_RETURN_SECONDS / self.schedule.plan.round_seconds)
         self._slots[numbers[~self._is_reserved[numbers]]] = self._scheduled_slot_count + slot_count
+        is_shed = finished.contacts["has_failed"] & finished.contacts["is_sheddable"]
+        self._slots[finished.contacts["number"][is_shed]] = _UNSCHEDULED_SLOT
 
     def _compute_times(
         self, slot: int, window: tuple[float, float], shares: NDArray[np.float64]
@@ -132,7 +135,7 @@ class Traffic:
         shares = window[0] + shares * (window[1] - window[0])
         return self.schedule.get_slot_start(slot) + shares * self.schedule.plan.round_seconds
 
-    def _select_downloads(self, slot: int) -> Numbers:
+    def _select_downloads(self, slot: int, surplus_count: int) -> Numbers:
         """Return the scheduled downloads, with as many fewer or more as the rate requires."""
         numbers = self.list_scheduled_devices(slot, is_turn=False)
         numbers = numbers[self._slots[numbers] >= slot]
@@ -143,7 +146,8 @@ class Traffic:
             return numbers[is_online]
         numbers = numbers[is_online][: self._download_count]
         self._slots[numbers] = _BUSY_SLOT
-        return np.append(numbers, self._select_idle(slot, self._download_count - len(numbers)))
+        idle_count = self._download_count + surplus_count - len(numbers)
+        return np.append(numbers, self._select_idle(slot, idle_count))
 
     def _select_idle(self, slot: int, count: int) -> Numbers:
         """Return the next online devices in a ring, except for those that are about to be due."""

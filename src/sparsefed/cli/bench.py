@@ -14,6 +14,7 @@ from sparsefed.benchmark.fleet import ReplayFleet, start_cluster
 from sparsefed.benchmark.fleet_report import create_report, read_result, write_result
 from sparsefed.benchmark.leader_fault import PEAK_ROUND_SHARE, FaultKind, LeaderFault
 from sparsefed.benchmark.load import LoadGenerator, LoadOptions
+from sparsefed.benchmark.overload import Overload
 from sparsefed.benchmark.paced_fleet import FleetBenchmark, FleetOptions
 from sparsefed.benchmark.resources import ResourceMonitor
 from sparsefed.benchmark.round import RoundBenchmark, RoundFault, RoundOptions
@@ -101,6 +102,10 @@ def _add_fleet_arguments(parser: argparse.ArgumentParser) -> None:
     _add_number(parser, "--contacts-per-second", None, "the mean rate (default: the planner's)")
     _add_number(parser, "--training-share", 1, "the share of --contacts-per-second that trains")
     _add_number(parser, "--storm-share", None, "the share of the devices that boots all at once")
+    text = "add downloads for a while, up to this multiple of --contacts-per-second"
+    _add_number(parser, "--overload-factor", None, text)
+    _add_number(parser, "--overload-start-seconds", 60, "from the start of the rounds")
+    _add_number(parser, "--overload-seconds", 60, "the overload covers the rounds that start in it")
     text = "fail the leader's node once; external: expect a fault that another program injects"
     parser.add_argument("--fault", choices=(*get_args(FaultKind), "external"), help=text)
     text = "when in its round; just above 1 is during the merge"
@@ -188,6 +193,9 @@ def _create_round_options(arguments: argparse.Namespace) -> RoundOptions:
 
 
 def _run_fleet(arguments: argparse.Namespace) -> int:
+    overload = None
+    if factor := arguments.overload_factor:
+        overload = Overload(factor, arguments.overload_start_seconds, arguments.overload_seconds)
     options = FleetOptions(
         arguments.device_count,
         arguments.duration_seconds,
@@ -197,6 +205,7 @@ def _run_fleet(arguments: argparse.Namespace) -> int:
         arguments.shard_index,
         arguments.shard_count,
         has_external_fault=arguments.fault == "external",
+        overload=overload,
     )
     if options.shard_count > 1 and not (arguments.attach and arguments.output):
         raise InputError("--shard-count needs --attach and --output")
@@ -207,8 +216,9 @@ def _run_fleet(arguments: argparse.Namespace) -> int:
         raise InputError("--fault needs at least 3 nodes, without --attach")
     if arguments.fault_round_share > _LATEST_FAULT_SHARE:
         raise InputError(f"--fault-round-share must be at most {_LATEST_FAULT_SHARE}")
-    # Without a fault, a timeout would only show that the load generator itself is late.
-    timeout_seconds = SHORTEST_TIMEOUT_SECONDS if arguments.fault else _AGENT_TIMEOUT_SECONDS
+    # Otherwise a timeout would only show that the load generator itself is late.
+    expects_timeouts = arguments.fault or overload
+    timeout_seconds = SHORTEST_TIMEOUT_SECONDS if expects_timeouts else _AGENT_TIMEOUT_SECONDS
     load_options = LoadOptions(arguments.process_count, timeout_seconds=timeout_seconds)
     with (
         _open_cluster(arguments, is_simulated=False) as cluster,
