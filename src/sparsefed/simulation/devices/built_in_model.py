@@ -18,6 +18,7 @@ from sparsefed.simulation.devices.agent_replay import AgentReplay, Outputs, get_
 from sparsefed.simulation.devices.cached_history import CachedHistory, FitCache
 from sparsefed.simulation.devices.cleaned_views import CleanedViews
 from sparsefed.simulation.devices.impact_reporter import ImpactReporter
+from sparsefed.simulation.devices.memoized_network import MemoizedNetwork
 from sparsefed.simulation.devices.prefetch import PrefetchingForecaster
 from sparsefed.simulation.evaluation.congestion import compute_capacity
 from sparsefed.simulation.evaluation.device_evaluation import DevicePredictor
@@ -98,7 +99,8 @@ class BuiltInModel:
 
         Without `is_final`, only the forecasts are used, and the next model follows.
         """
-        network = self._forecaster.create_network(model)
+        if network := self._forecaster.create_network(model):
+            network = MemoizedNetwork(network)
         surge_network = self._forecaster.create_surge_network(model)
         origins = self._views.origin_rows
         replay = cache(partial(self._replay.predict_outputs, network, surge_network))
