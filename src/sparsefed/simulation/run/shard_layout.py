@@ -1,6 +1,9 @@
 """Divides a fleet into shards, and enrolls their devices."""
 
+import math
+from collections import deque
 from collections.abc import Iterable
+from itertools import islice
 from pathlib import Path
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig, create_operator_client
@@ -20,6 +23,7 @@ _MINIMUM_GROUP_SIZE = 8
 # A window's contacts are spread over simulated minutes but start at once in real time. Without a
 # limit, many shards would overload gateways that the simulated fleet does not.
 _MAXIMUM_CONTACT_COUNT = 2048
+_CANDIDATE_SHARD_SHARE = 0.25
 
 
 class ShardLayout:
@@ -92,14 +96,19 @@ def _assign_devices(
     """Return each shard's device indices. `rows` are in the order of enrollment.
 
     A round selects consecutively enrolled devices of each tier, and lasts as long as its busiest
-    shard. So any `shard_count` such devices go to different shards, as do the `evaluated` ones.
+    shard. So each device goes to the least recently used shard. An `evaluated` one may take a
+    slightly more recent shard that has fewer of those.
     """
-    order = sorted(rows, key=lambda index: -rows[index].tier)
     shards: list[list[int]] = [[] for _ in range(shard_count)]
-    evaluated_count = 0
-    for start in range(0, len(order), shard_count):
-        block = sorted(order[start : start + shard_count], key=lambda index: index not in evaluated)
-        for position, index in enumerate(block, evaluated_count):
-            shards[position % shard_count].append(index)
-        evaluated_count += len(evaluated.intersection(block))
+    evaluated_counts = [0] * shard_count
+    queue = deque(range(shard_count))
+    for index in sorted(rows, key=lambda index: -rows[index].tier):
+        shard_index = queue[0]
+        if index in evaluated:
+            candidates = islice(queue, math.ceil(_CANDIDATE_SHARD_SHARE * shard_count))
+            shard_index = min(candidates, key=evaluated_counts.__getitem__)
+            evaluated_counts[shard_index] += 1
+        shards[shard_index].append(index)
+        queue.remove(shard_index)
+        queue.append(shard_index)
     return [sorted(shard) for shard in shards]
