@@ -36,9 +36,9 @@ class FakeDevice:
         return ModelState(self.model, ROW_COUNT)
 
 
-def create_model(seed):
+def create_model(seed, has_lattice=False):
     lattice = np.random.default_rng(seed).integers(-1, 2, SETUP.manifest.parameter_count, np.int8)
-    return compute_weights(SETUP.manifest, lattice), 3
+    return lattice if has_lattice else compute_weights(SETUP.manifest, lattice), 3
 
 
 def measure_squared_error(model):
@@ -50,14 +50,14 @@ def measure_squared_error(model):
     return recorder.sums.by_baseline["alone"][0].squared_error
 
 
-@pytest.mark.parametrize("queued_bytes", [0, 1 << 30])
-def test_each_day_has_the_errors_of_its_own_weights(monkeypatch, queued_bytes):
+@pytest.mark.parametrize(("queued_bytes", "has_lattice"), [(0, False), (1 << 30, True)])
+def test_each_day_has_the_errors_of_its_own_weights(monkeypatch, queued_bytes, has_lattice):
     monkeypatch.setattr(evaluation_queue, "_MAXIMUM_QUEUED_BYTES", queued_bytes)
     seeds = {0.1: None, 0.2: 1, 0.3: 1, 0.4: 2, 0.5: None, 0.6: 1, 1.0: 1}
     device, evaluations = FakeDevice(), EvaluationQueue(SETUP, None)
     evaluations.add_device(device)
     for day, seed in seeds.items():
-        device.model = seed and create_model(seed)
+        device.model = seed and create_model(seed, has_lattice)
         evaluations.evaluate_devices(day)
     by_day = evaluations.finish_evaluations().by_day
     expected = {seed: measure_squared_error(seed and create_model(seed)) for seed in (None, 1, 2)}

@@ -20,33 +20,35 @@ KEY = BatchKey(row_count=800, step_count=12, input_noise=0.5, seed=7)
 
 def create_trainer(prefetched_key=None):
     model = BuiltInModel(Scenario(), MANIFEST, generate_telemetry(1, 0, 0, 4), 864)
-    trainer = model.create_trainer(lambda: KEY.row_count)
+    row_counts = [KEY.row_count]
+    trainer = model.create_trainer(lambda: row_counts[-1])
     if prefetched_key:
-        trainer.prefetch_samples(prefetched_key)
+        row_counts.append(prefetched_key.row_count)
+        trainer.prefetch_batches(*prefetched_key[1:])
+        row_counts.pop()
         model.release_fits()
     return trainer
 
 
-def report_and_train(trainer):
+def train_weights(trainer):
     weights = compute_weights(MANIFEST, np.zeros(MANIFEST.parameter_count, np.int8))
-    ratio = trainer.measure_error_ratio(weights, 3)
     trainer.set_input_noise(KEY.input_noise)
     assert trainer.train(weights, 3, KEY.step_count, 0.5, KEY.seed, lambda: True)
-    return ratio, weights
+    return weights
 
 
 def test_predicted_contact_computes_no_features(monkeypatch):
-    expected, trainer = report_and_train(create_trainer()), create_trainer(KEY)
+    expected, trainer = train_weights(create_trainer()), create_trainer(KEY)
     with monkeypatch.context() as patch:
         patch.delattr(series, "compute_features")
-        np.testing.assert_equal(report_and_train(trainer), expected)
-    np.testing.assert_equal(report_and_train(trainer), expected)  # The batches are consumed.
+        np.testing.assert_equal(train_weights(trainer), expected)
+    np.testing.assert_equal(train_weights(trainer), expected)  # The batches are consumed.
 
 
 @pytest.mark.parametrize("field", BatchKey._fields)
 def test_wrong_prediction_changes_no_result(field):
     trainer = create_trainer(KEY._replace(**{field: getattr(KEY, field) + 1}))
-    np.testing.assert_equal(report_and_train(trainer), report_and_train(create_trainer()))
+    np.testing.assert_equal(train_weights(trainer), train_weights(create_trainer()))
 
 
 def test_assignment_is_predicted_only_while_most_check_ins_get_one():

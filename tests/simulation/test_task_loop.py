@@ -3,7 +3,7 @@ from selectors import EVENT_READ
 
 import pytest
 
-from sparsefed.simulation.devices.task_loop import TaskLoop
+from sparsefed.simulation.devices.task_loop import SuspendableCall, TaskLoop
 
 
 @pytest.fixture
@@ -73,3 +73,41 @@ def test_deferred_task_runs_after_ready_sockets_and_before_waiting_ones(sockets)
     sender.send(b"first")
     loop.run_tasks([compute, receive])
     assert events == [b"first", "computed", b"second"]
+
+
+def test_suspended_call_continues_inside_a_task():
+    loop, call, events = TaskLoop(), SuspendableCall(), []
+
+    def run_step():
+        events.append(("early", call.can_suspend))
+        call.suspend()
+        loop.wait_for_ready_tasks()
+        events.append(("resumed", call.can_suspend))
+        raise LookupError
+
+    def resume_call():
+        with pytest.raises(LookupError):
+            call.resume()
+        events.append("returned")
+
+    call.start(run_step)
+    assert call.is_suspended
+    loop.run_tasks([resume_call, lambda: events.append("other")])
+    assert events == [("early", True), "other", ("resumed", False), "returned"]
+    assert not call.is_suspended
+
+
+def test_cancelled_call_unwinds():
+    call, events = SuspendableCall(), []
+
+    def run_step():
+        try:
+            call.suspend()
+            events.append("resumed")
+        finally:
+            events.append("unwound")
+
+    call.start(run_step)
+    call.cancel()
+    call.cancel()
+    assert events == ["unwound"]

@@ -31,7 +31,7 @@ PHASES = {
     "join": (ClockClient, "join_run"),
     "prepare": (Shard, "__init__"),
     "window": (Shard, "run_window"),
-    "prefetch": (Shard, "prefetch_samples"),
+    "prefetch": (Shard, "prefetch_contacts"),
     "output": (Shard, "write_output"),
 }
 # None of these switches to another greenlet, so their calls nest.

@@ -29,7 +29,7 @@ class WorkerPool:
     """Each worker answers requests with its own copy of `handle_request`.
 
     If that has a method `use_idle_time`, it is called after each response, with a function that
-    returns whether the next request has arrived.
+    returns whether the next request has arrived. Its error is the response to that request.
 
     As a context manager, it kills the workers on exit. They also die with the creating thread.
     """
@@ -143,16 +143,22 @@ def _serve_requests(
     set_process_name(role)
     multiprocessing.current_process().daemon = False  # It may have workers, which die with it.
     use_idle_time = getattr(handle_request, "use_idle_time", None)
+    idle_error = None
     # A dying parent closes the pipe before the kernel kills this process.
     with suppress(EOFError, OSError):
         while True:
             request = connection.recv()
-            try:
-                response = handle_request(request)
-            except (InputError, OSError) as error:
-                response = error
-            except Exception:
-                response = RuntimeError(f"one {role} process failed:\n{traceback.format_exc()}")
+            response = idle_error or _catch_error(handle_request, request, role)
             connection.send(response)
             if use_idle_time and not isinstance(response, Exception):
-                use_idle_time(connection.poll)
+                idle_error = _catch_error(use_idle_time, connection.poll, role)
+
+
+def _catch_error(function: Callable[[Any], Any], argument: Any, role: str) -> Any:
+    """Return the result of the call, or an error that can be pickled."""
+    try:
+        return function(argument)
+    except (InputError, OSError) as error:
+        return error
+    except Exception:
+        return RuntimeError(f"one {role} process failed:\n{traceback.format_exc()}")

@@ -60,8 +60,7 @@ class SimulatedDevice(ABC):
         self.telemetry = setup.telemetry.load_device(profile.index, profile.site_index)
         self.join_time = self.due_time = setup.start_time + profile.join_seconds
         self.prefetch_time = math.inf
-        """That of the next contact, unless its samples are prefetched, or cannot be."""
-        self.has_prefetched_samples = False
+        """That of the next contact, unless it is prefetched, or cannot be."""
         self.totals = DeviceTotals(
             profile.site,
             profile.tier,
@@ -114,8 +113,15 @@ class SimulatedDevice(ABC):
     def _get_trained_weights(self) -> NDArray[np.float32] | None:
         """Return a copy of the active slice, or None without a trained model."""
 
-    def prefetch_samples(self, assignment: Assignment) -> None:
-        """Prepare the contact at `prefetch_time`, in the expectation of `assignment`."""
+    @property
+    def has_prefetched_contact(self) -> bool:
+        return False
+
+    def prefetch_contact(self, assignment: Assignment | None) -> None:
+        """Run the contact at `prefetch_time` up to its connection, and prepare `assignment`.
+
+        Nothing but `run_steps` may change or read the device before that time.
+        """
         self.prefetch_time = math.inf
 
     def create_evaluated_device(self) -> EvaluatedDevice:

@@ -9,7 +9,7 @@ from sparsefed.protocol.messages import Assignment
 from sparsefed.simulation.devices.device import SimulatedDevice
 from sparsefed.simulation.devices.task_loop import TaskLoop
 
-_PREFETCHED_DEVICE_COUNT = 32  # The samples of each take about 1 MB.
+_PREFETCHED_DEVICE_COUNT = 32  # The samples of each take about 1 MB, and a fit 4 MB.
 
 
 class DeviceScheduler:
@@ -72,15 +72,16 @@ class DeviceScheduler:
         for index in indices:
             heapq.heappush(self._queue, (self._devices[index].due_time, index))
 
-    def prefetch_samples(
-        self, assignment: Assignment, end_time: float, should_stop: Callable[[], bool]
+    def prefetch_contacts(
+        self, assignment: Assignment | None, end_time: float, should_stop: Callable[[], bool]
     ) -> None:
         """Prepare the earliest contacts before `end_time`, until `should_stop` returns True."""
-        count = _PREFETCHED_DEVICE_COUNT - sum(x.has_prefetched_samples for x in self._devices)
+        count = _PREFETCHED_DEVICE_COUNT - sum(x.has_prefetched_contact for x in self._devices)
         for device in heapq.nsmallest(count, self._devices, attrgetter("prefetch_time")):
             if device.prefetch_time >= end_time or should_stop():
-                return
-            device.prefetch_samples(assignment)
+                break
+            device.prefetch_contact(assignment)
+        self.reschedule()
 
     def _run_stage(
         self, waiting: deque[SimulatedDevice], run_steps: Callable[[SimulatedDevice], bool]

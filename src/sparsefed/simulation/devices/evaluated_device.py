@@ -3,9 +3,12 @@
 import dataclasses
 from collections.abc import Callable
 from functools import cached_property
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-from sparsefed.forecasting.forecaster import ModelSlice
+from numpy.typing import NDArray
+
+from sparsefed.model.manifest import Manifest
+from sparsefed.model.weights import compute_weights
 from sparsefed.simulation.devices.built_in_model import BuiltInModel
 from sparsefed.simulation.devices.own_model import OwnModel
 from sparsefed.simulation.evaluation.device_evaluation import DevicePredictor
@@ -13,10 +16,16 @@ from sparsefed.telemetry.measurements import Telemetry
 
 
 class ModelState(NamedTuple):
-    model: ModelSlice | None
-    """None without a trained model."""
+    model: tuple[NDArray[Any], int] | None
+    """A flat slice and its shell count. None without a trained model."""
     row_count: int
     """The rows that the device can read. Only an own model's forecasts depend on it."""
+
+    def expand_lattice(self, manifest: Manifest) -> "ModelState":
+        """Return the state with weights. Until then, `model` may have lattice indices instead."""
+        if self.model is None or self.model[0].dtype != manifest.index_dtype:
+            return self
+        return self._replace(model=(compute_weights(manifest, self.model[0]), self.model[1]))
 
 
 @dataclasses.dataclass

@@ -1,9 +1,9 @@
 """The real agent and runner, on simulated time."""
 
 import contextlib
-import copy
 import dataclasses
 import math
+import socket
 
 import numpy as np
 from numpy.typing import NDArray
@@ -21,6 +21,7 @@ from sparsefed.protocol.messages import Assignment
 from sparsefed.protocol.serving import ServingAssignment
 from sparsefed.simulation.devices.built_in_model import BuiltInModel
 from sparsefed.simulation.devices.device import ShardContext, SimulatedDevice
+from sparsefed.simulation.devices.evaluated_device import ModelState
 from sparsefed.simulation.devices.firmware import (
     SimulatedHost,
     TimedTrainer,
@@ -29,8 +30,9 @@ from sparsefed.simulation.devices.firmware import (
 )
 from sparsefed.simulation.devices.link import REQUEST_TIMEOUT_SECONDS, Link
 from sparsefed.simulation.devices.power import InterruptibleStorage, PowerLoss, PowerSupply
-from sparsefed.simulation.devices.prefetch import BatchKey, PrefetchingForecaster
+from sparsefed.simulation.devices.prefetch import PrefetchingForecaster
 from sparsefed.simulation.devices.recorder import DeviceRecorder
+from sparsefed.simulation.devices.task_loop import SuspendableCall
 from sparsefed.simulation.scenario.availability import Availability
 from sparsefed.simulation.scenario.fleet import DeviceProfile, RandomStream, create_generator
 from sparsefed.units import SECONDS_PER_DAY
@@ -63,6 +65,7 @@ class FederatedDevice(SimulatedDevice):
             self._power.check_power,
             context.task_loop.wait_for_socket,
         )
+        self._early_step = SuspendableCall()
         self._link.time = self.join_time
         self._recorder = DeviceRecorder(
             credential.device_number, self.totals, self._link, context.history, context.assignments
@@ -83,31 +86,49 @@ class FederatedDevice(SimulatedDevice):
     def run_steps(self, end_time: float, window_start: float) -> bool:
         self._link.window_start = window_start
         while self.due_time < end_time and not self._is_upload_late(end_time, window_start):
-            self._run_step()
+            if self._early_step.is_suspended:
+                self._early_step.resume()
+            else:
+                self._run_step()
             if self._link.is_connected:
                 return True
         return False
 
-    def prefetch_samples(self, assignment: Assignment) -> None:
+    @property
+    def has_prefetched_contact(self) -> bool:
+        return self._early_step.is_suspended
+
+    def prefetch_contact(self, assignment: Assignment | None) -> None:
         time, self.prefetch_time = self.prefetch_time, math.inf
-        availability = copy.deepcopy(self._availability)  # Its queries must not go back in time.
-        is_online = availability.is_online(time - self._context.setup.start_time)
-        if is_online and isinstance(self._forecaster, PrefetchingForecaster):
-            key = BatchKey(
-                self._count_readable_rows(time),
-                assignment.step_count,
+        while self.due_time <= time and self._is_idle():
+            self._early_step.start(self._run_step)
+        is_built_in = isinstance(forecaster := self._forecaster, PrefetchingForecaster)
+        if assignment and self._early_step.is_suspended and is_built_in:
+            input_noise, seed = (
                 assignment.input_noise_percent / 100,
                 self._agent.get_training_seed(),
             )
-            self._forecaster.prefetch_samples(key)
+            forecaster.prefetch_batches(assignment.step_count, input_noise, seed)
             self._release_fits()
-            self.has_prefetched_samples = True
+
+    def get_model_state(self, time: float) -> ModelState:
+        """Its model has lattice indices, which are a fraction of the weights' bytes."""
+        head, model, row_count = (
+            self._agent.head,
+            self._agent.model,
+            self._count_readable_rows(time),
+        )
+        if not model.is_usable:
+            return ModelState(None, row_count)
+        lattice = head.get_lattice(model.published_version).copy()
+        return ModelState((lattice, model.shell_count), row_count)
 
     def get_held_model(self) -> tuple[int, int]:
         return self._agent.model.version, self._agent.model.shell_count
 
     def reboot(self, time: float) -> None:
         self.totals.reboot_count += 1
+        self._early_step.cancel()
         self._link.close_socket()
         self._link.advance_to(max(time, self._link.time) + _BOOT_SECONDS)
         self._boot()
@@ -119,6 +140,7 @@ class FederatedDevice(SimulatedDevice):
         self.reboot(time)
 
     def shut_down(self) -> None:
+        self._early_step.cancel()
         self._link.close_socket()
         self._recorder.record_wire_bytes(self._link.take_wire_bytes())
         self._recorder.record_mass(self._agent.updates)
@@ -164,9 +186,20 @@ class FederatedDevice(SimulatedDevice):
             self.prefetch_time = math.inf
         elif contact_time != self._contact_time:
             self._contact_time = self.prefetch_time = contact_time
-            self.has_prefetched_samples = False
             if isinstance(self._forecaster, PrefetchingForecaster):
-                self._forecaster.discard_samples()
+                self._forecaster.discard_batches()
+
+    def _is_idle(self) -> bool:
+        """Return whether the next step depends on no window, up to its first socket."""
+        has_contact = self._early_step.is_suspended or self._runner.is_in_contact
+        return not (has_contact or self._link.is_connected or self._agent.updates.pending)
+
+    def _create_socket(self, family: socket.AddressFamily) -> socket.socket:
+        """An early step waits here for its window, unless the connection fails at once."""
+        if self._early_step.can_suspend and self._is_online(self._link.time):
+            self._early_step.suspend()
+            self._link.advance_to(self._link.window_start)
+        return self._link.create_socket(family)
 
     def _is_online(self, time: float) -> bool:
         return self._availability.is_online(time - self._context.setup.start_time)
@@ -201,7 +234,7 @@ class FederatedDevice(SimulatedDevice):
         transport = Transport(
             self._credential.addresses,
             self._context.ssl_context,
-            link.create_socket,
+            self._create_socket,
             link.start_request,
             REQUEST_TIMEOUT_SECONDS,
         )

@@ -9,7 +9,7 @@ wrong prediction therefore costs CPU time, but changes no result.
 from collections.abc import Callable
 from typing import NamedTuple
 
-from sparsefed.forecasting.forecaster import Forecaster, RatioSamples, TrainingBatches
+from sparsefed.forecasting.forecaster import Forecaster, TrainingBatches
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.messages import Action, Assignment, CheckIn, Reply
 from sparsefed.telemetry.measurements import Telemetry
@@ -53,27 +53,17 @@ class PrefetchingForecaster(Forecaster):
     ) -> None:
         super().__init__(manifest, self.get_telemetry)
         self._get_history, self._get_row_count = get_history, get_row_count
-        self._future_row_count: int | None = None
-        self._prefetched_samples: dict[int, RatioSamples | None] = {}
         self._prefetched_batches: dict[BatchKey, TrainingBatches | None] = {}
 
     def get_telemetry(self) -> Telemetry:
-        return self._get_history(self._future_row_count or self._get_row_count())
+        return self._get_history(self._get_row_count())
 
-    def prefetch_samples(self, key: BatchKey) -> None:
-        self._future_row_count = key.row_count
-        try:
-            self._prefetched_samples = {key.row_count: super().gather_ratio_samples()}
-            batches = super().draw_batches(key.step_count, key.input_noise, key.seed)
-            self._prefetched_batches = {key: batches}
-        finally:
-            self._future_row_count = None
+    def prefetch_batches(self, step_count: int, input_noise: float, seed: int) -> None:
+        key = BatchKey(self._get_row_count(), step_count, input_noise, seed)
+        self._prefetched_batches = {key: super().draw_batches(step_count, input_noise, seed)}
 
-    def discard_samples(self) -> None:
-        self._prefetched_samples, self._prefetched_batches = {}, {}
-
-    def gather_ratio_samples(self) -> RatioSamples | None:
-        return self._prefetched_samples.get(self._get_row_count()) or super().gather_ratio_samples()
+    def discard_batches(self) -> None:
+        self._prefetched_batches = {}
 
     def draw_batches(
         self, step_count: int, input_noise: float, seed: int

@@ -19,10 +19,42 @@ class _SocketWaiter(NamedTuple):
     deadline: float
 
 
+class SuspendableCall:
+    """A call that starts outside a `TaskLoop`, suspends itself once, and ends inside a task."""
+
+    def __init__(self) -> None:
+        self._call = greenlet()
+        self.can_suspend = self.is_suspended = False
+
+    def start(self, function: Callable[[], None]) -> None:
+        """Return when `function` has returned, or has called `suspend`."""
+        self._call, self.can_suspend = greenlet(function), True
+        try:
+            self._call.switch()
+        finally:
+            self.can_suspend = False
+
+    def suspend(self) -> None:
+        self.is_suspended = True
+        self._call.parent.switch()
+
+    def resume(self) -> None:
+        """Return when the suspended function has returned."""
+        self._call.parent, self.is_suspended = getcurrent(), False
+        self._call.switch()
+
+    def cancel(self) -> None:
+        """Unwind the function, if it is suspended."""
+        if self.is_suspended:
+            self._call.parent, self.is_suspended = getcurrent(), False
+            self._call.throw()
+
+
 class TaskLoop:
     """Each task is a greenlet, which runs until it calls one of the `wait` methods."""
 
     def __init__(self) -> None:
+        self._main = getcurrent()
         self._selector = selectors.DefaultSelector()
         self._idle_waiters: list[greenlet] = []
         self._deferred_tasks: deque[greenlet] = deque()
@@ -47,21 +79,19 @@ class TaskLoop:
         """Return whether `connection` became ready for the selector `event` within the timeout."""
         waiter = _SocketWaiter(getcurrent(), time.monotonic() + timeout_seconds)
         self._selector.register(connection, event, waiter)
-        is_ready: bool = waiter.task.parent.switch()
+        is_ready: bool = self._main.switch()
         self._selector.unregister(connection)
         return is_ready
 
     def wait_for_ready_tasks(self) -> None:
         """Return once no socket is ready, so that the caller computes while the others wait."""
-        task = getcurrent()
-        self._deferred_tasks.append(task)
-        task.parent.switch()
+        self._deferred_tasks.append(getcurrent())
+        self._main.switch()
 
     def wait_until_idle(self) -> None:
         """Return once no task waits for a socket, so that the caller may block the thread."""
-        task = getcurrent()
-        self._idle_waiters.append(task)
-        task.parent.switch()
+        self._idle_waiters.append(getcurrent())
+        self._main.switch()
 
     def _resume_socket_waiters(self) -> None:
         oldest = min(self._selector.get_map().values(), key=lambda key: key.data.deadline)

@@ -75,7 +75,7 @@ def _run_windows(
         progress = shard.run_window(window.start, end_time)
         display.show_day(setup.get_day(end_time), progress.acknowledged_count)
         next_window = clock.start_finishing(window)
-        shard.prefetch_samples(next_window.done)
+        shard.prefetch_contacts(next_window.done)
         window = next_window.result()
     shard.run_window(setup.end_time, setup.end_time)  # The evaluations of any missed windows.
 

@@ -1,8 +1,8 @@
 """Evaluates a shard's devices in another process, while the rounds continue.
 
 Theory of operation: rounds are serial, and leave cores idle at each request and each merge. No
-round depends on an evaluation, so the shard only queues copies of its devices' weights. A thread
-passes them, in order, to a child process. The shard waits if the queued weights exceed a limit, and
+round depends on an evaluation, so the shard only queues copies of its devices' lattices. A thread
+passes them, in order, to a child process. The shard waits if the queued bytes exceed a limit, and
 for the sums at the end. An own model has local state, so it is evaluated at once, in the shard.
 """
 
@@ -36,7 +36,8 @@ class EvaluationQueue:
         self._setup, self._forecasts_path = setup, forecasts_path
         fleet = setup.telemetry
         self._evaluator = Evaluator(
-            QualityRecorder(setup.scenario, fleet.test_start_time, fleet.compute_gain_scale())
+            QualityRecorder(setup.scenario, fleet.test_start_time, fleet.compute_gain_scale()),
+            setup.manifest,
         )
         self._process: _EvaluatorProcess | None = None
         self._digests: dict[SimulatedDevice, bytes | None] = {}
@@ -52,6 +53,8 @@ class EvaluationQueue:
         """Evaluate the weights that the devices hold now, which is `day` days after the start."""
         scenario = self._setup.scenario
         forecast_indices = set(select_forecast_devices(scenario) if self._forecasts_path else ())
+        if day == scenario.days and self._process:
+            self._process.submit_next_call(methodcaller("use_threads"))
         for device, last_digest in self._digests.items():
             state = device.get_model_state(self._setup.get_time(day))
             weights = state.model[0].data if state.model else None
@@ -89,6 +92,7 @@ class _EvaluatorProcess:
         self._calls: queue.SimpleQueue[tuple[methodcaller, Future[Any]] | None] = (
             queue.SimpleQueue()
         )
+        self._next_calls: deque[methodcaller] = deque()
         self._unfinished: deque[tuple[Future[Any], int]] = deque()
         self._queued_bytes = 0
         threading.Thread(target=self._forward_calls, name="evaluations", daemon=True).start()
@@ -103,6 +107,10 @@ class _EvaluatorProcess:
             self._queued_bytes > _MAXIMUM_QUEUED_BYTES or self._unfinished[0][0].done()
         ):
             self._wait_for_oldest()
+
+    def submit_next_call(self, call: methodcaller) -> None:
+        """Put `call` before all calls that have not started."""
+        self._next_calls.append(call)
 
     def finish_calls(self, last_call: methodcaller) -> Any:
         """Return the result of `last_call`."""
@@ -119,6 +127,8 @@ class _EvaluatorProcess:
     def _forward_calls(self) -> None:
         for call, future in iter(self._calls.get, None):
             try:
+                while self._next_calls:
+                    self._pool.call_workers({0: self._next_calls.popleft()})
                 future.set_result(self._pool.call_workers({0: call})[0])
             except Exception as error:
                 future.set_exception(error)

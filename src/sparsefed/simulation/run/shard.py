@@ -111,10 +111,11 @@ class Shard:
             min(self._scheduler.due_time, action_time), self._scheduler.acknowledged_count
         )
 
-    def prefetch_samples(self, should_stop: Callable[[], bool]) -> None:
+    def prefetch_contacts(self, should_stop: Callable[[], bool]) -> None:
         """Use the time between two windows, until `should_stop` returns True."""
-        if assignment := self._assignments.predict_assignment():
-            self._scheduler.prefetch_samples(assignment, self._setup.end_time, should_stop)
+        if self._actions:  # The last one is at the run's end.
+            assignment = self._assignments.predict_assignment()
+            self._scheduler.prefetch_contacts(assignment, self._actions[0][0], should_stop)
 
     def record_history(self, record: HistoryRecorder) -> None:
         numbers = [credential.device_number for credential in self._assignment.credentials]

@@ -40,7 +40,7 @@ class _ShardServer:
 
     def use_idle_time(self, has_request: Callable[[], bool]) -> None:
         if self._shard:
-            self._shard.prefetch_samples(has_request)
+            self._shard.prefetch_contacts(has_request)
 
     def _choose_thread_count(self, assignment: ShardAssignment) -> int:
         """Share the cores among the shards that train at once. The widest device finishes last."""
