@@ -102,8 +102,8 @@ class FederatedDevice(SimulatedDevice):
         time, self.prefetch_time = self.prefetch_time, math.inf
         while self.due_time <= time and self._is_idle():
             self._early_step.start(self._run_step)
-        is_built_in = isinstance(forecaster := self._forecaster, PrefetchingForecaster)
-        if assignment and self._early_step.is_suspended and is_built_in:
+        forecaster, is_suspended = self._forecaster, self._early_step.is_suspended
+        if assignment and is_suspended and isinstance(forecaster, PrefetchingForecaster):
             input_noise, seed = (
                 assignment.input_noise_percent / 100,
                 self._agent.get_training_seed(),
