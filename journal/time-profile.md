@@ -155,6 +155,15 @@ in stacks, so the GIL is not the cause.
 so their bytes alone take 80 s, during which most shards have nothing to compute. The limit assumes that they overlap perfectly with the computation, which a round's order
 (download, train, upload) forbids for a shard with under three devices.
 
+## For 0.4.1
+
+**The questions for separate machines.** The run of 600 devices on 32 cores is bound by its evaluations, and has no burst at the gateways, so it cannot say either:
+
+1. Once contacts start between the windows, what does a round of 40,000 agents still wait for? One run, with a profile of the nodes.
+2. Does the job take at most two thirds of the time of `e6d7c404` on the same hosts, with a clean audit and the same gain? Three alternating runs of each.
+
+The earlier tables' 75 hosts are the smallest cluster that has the agents' memory with some slack, and keep the tables comparable.
+
 ## Ten million devices
 
 The question for separate machines was whether three 4-core nodes serve 3,000 contacts/s over a real network. [A sharded load generator has since answered it](separate-machines.md#the-record-log-on-separate-machines). These attempts did not, because one 8-core

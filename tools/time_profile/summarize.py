@@ -15,6 +15,7 @@ from pathlib import Path
 import numpy as np
 
 COMPLETION_PERCENTILES = (50, 90, 100)
+MERGE_ROOFLINE_SECONDS = 0.1
 
 
 def read_records(path):
@@ -91,6 +92,7 @@ def print_requests(steps):
 
 
 def print_node(log_path, start, end):
+    """Return the seconds from a seal to its publication, for each version of this node."""
     samples = read_records(log_path.with_name("machine.jsonl"))
     samples = [sample for sample in samples if start <= sample["time"] <= end]
     first, last = samples[0], samples[-1]
@@ -108,9 +110,22 @@ def print_node(log_path, start, end):
     for record in read_records(log_path):
         events[record["event"]].append(datetime.fromisoformat(record["timestamp"]).timestamp())
     print(f"  events: { {name: len(times) for name, times in events.items()} }")
+    delays = []
     if (seals := np.array(events["round_sealed"])).size:
         delays = [t - seals[seals <= t][-1] for t in events["version_published"] if t >= seals[0]]
         print(f"  seal to publication: median {np.median(delays):.2f} s, sum {sum(delays):.1f} s")
+    return delays
+
+
+def print_limits(records, shard_count, merge_delays):
+    """Both assume that the work is spread perfectly, and that no request takes any time."""
+    cpu_seconds = sum(x["cpu_seconds"] for x in records if x["phase"] not in ("enroll", "join"))
+    training_seconds = sum(record["seconds"].get("training", 0) for record in records)
+    for name, shard_seconds, merge_seconds in (
+        ("limit", cpu_seconds, sum(merge_delays)),
+        ("training and roofline", training_seconds, MERGE_ROOFLINE_SECONDS * len(merge_delays)),
+    ):
+        print(f"{name}: {shard_seconds / shard_count:.1f} s a shard + {merge_seconds:.1f} s merges")
 
 
 def summarize_run(directory):
@@ -124,11 +139,12 @@ def summarize_run(directory):
     for name, items in phases.items():
         print_phase(name, *zip(*items, strict=True))
     print_requests(steps)
-    records = (record for path in directory.rglob("shard-*.jsonl") for record in read_records(path))
+    records = [record for path in directory.rglob("shard-*.jsonl") for record in read_records(path)]
     seconds = sum(record["cpu_seconds"] for record in records if record["phase"] == "prefetch")
     print(f"prefetches between the steps: mean CPU {seconds / len(steps[0]):.1f} s")
-    for log_path in sorted(directory.rglob("node.log")):
-        print_node(log_path, starts[0], end)
+    log_paths = sorted(directory.rglob("node.log"))
+    delays = [delay for path in log_paths for delay in print_node(path, starts[0], end)]
+    print_limits(records, len(steps[0]), delays)
 
 
 if __name__ == "__main__":
