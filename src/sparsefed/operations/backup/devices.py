@@ -32,6 +32,13 @@ def read_summaries(batch: RecordBatch) -> NDArray[np.void]:
     return np.frombuffer(b"".join([value[:SUMMARY_BYTES] for value in batch.values]), SUMMARY_DTYPE)
 
 
+def reset_records(batch: RecordBatch, device_count: int) -> RecordBatch:
+    """Return the first `device_count` devices' part of `batch`, as if none had checked in yet."""
+    records = map(decode_record, batch.values[: device_count - batch.first_number])
+    values = [encode_record(DeviceRecord(record.enrollment)) for record in records]
+    return RecordBatch(batch.first_number, values)
+
+
 def join_batches(batches: Iterable[RecordBatch]) -> Iterator[RecordBatch]:
     """Return the same consecutive records in pages of `RECORD_PAGE_SIZE`."""
     first_number, values = 0, list[bytes]()

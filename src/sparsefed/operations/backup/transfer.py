@@ -38,7 +38,7 @@ from sparsefed.coordinator.state.records import ConfigurationState
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.errors import InputError
 from sparsefed.operations.backup.archive import read_archive, write_archive
-from sparsefed.operations.backup.devices import RecordEditor, join_batches
+from sparsefed.operations.backup.devices import RecordEditor, join_batches, reset_records
 from sparsefed.operations.backup.messages import (
     BATCH_BYTES,
     RECORD_PAGE_SIZE,
@@ -261,20 +261,26 @@ def _has_devices(path: Path) -> bool:
 def _download_parts(
     client: OperatorClient, route: str, start_version: int, path: Path
 ) -> Iterator[BackupPart]:
-    """Read the devices before the head, so that no record refers to a later version."""
+    """Read the devices before the head, so that no record refers to a later version.
+
+    Of a device that was enrolled between these two reads, the backup has only the enrollment.
+    """
     # These come first, so that the device records show the effect of each.
     pages = {PAGE_PREFIX + compute_page_name(item): item for item in client.list_revocation_pages()}
     record_count = 0
+    for records in _download_records(client, route):
+        record_count += len(records.values)
+        yield records
     while True:
-        for records in _download_records(client, route, record_count):
-            record_count += len(records.values)
-            yield records
         url = f"{route}/contents/{start_version}"
         contents = client.request_binary("GET", url, None, BackupContents)
         device_count = count_devices(decode_view(contents.header))
         last_number = max(max(batch.receipts, default=-1) for batch in contents.receipts)
-        if last_number < device_count == record_count:  # None has enrolled.
+        if last_number < device_count:  # Otherwise a device has enrolled and trained meanwhile.
             break
+    starts = range(record_count, device_count, RECORD_PAGE_SIZE)
+    for page in post_in_parallel(client, f"{route}/devices", starts, RecordBatch) if starts else ():
+        yield reset_records(page, device_count)
     if not device_count and _has_devices(path):
         raise InputError(
             f"the cluster has no devices, so its backup would replace {path} with an empty "
@@ -289,11 +295,9 @@ def _download_parts(
         yield EntryBatch(dict(batch))
 
 
-def _download_records(
-    client: OperatorClient, route: str, first_number: int
-) -> Iterator[RecordBatch]:
-    """Yield the records from `first_number` on. A fleet that fits one page needs one request."""
-    url, starts = f"{route}/devices", itertools.count(first_number, RECORD_PAGE_SIZE)
+def _download_records(client: OperatorClient, route: str) -> Iterator[RecordBatch]:
+    """Yield all records. A fleet that fits one page needs one request."""
+    url, starts = f"{route}/devices", itertools.count(0, RECORD_PAGE_SIZE)
     first_page = client.request_binary("POST", url, next(starts), RecordBatch)
     for page in itertools.chain([first_page], post_in_parallel(client, url, starts, RecordBatch)):
         if page.values:
