@@ -114,6 +114,7 @@ class MemberService:
         self._peer_url = etcd_members.get_peer_url(node.config)
         self._failed_start_count = 0
         """Consecutive starts from the node's own data that ended with an error status."""
+        self._stall_count = 0
         self._last_run_version: EtcdVersion | None = None
         self._is_damage_tolerated = False
         """Whether the next start may use a damaged database, because no other start is possible."""
@@ -385,6 +386,7 @@ class MemberService:
             has_crashed,
             start.member_id,
             can_restart_learner=not is_learner_restart,
+            stall_count=self._stall_count,
         )
         async with run_etcd(
             node.cluster_config, node.config, node.etcd_directory, start
@@ -400,9 +402,13 @@ class MemberService:
             cause = task.result() if task.done() else None
             if cause:
                 logger.warning("etcd_stopping", cause=cause)
-            if cause not in (None, StopCause.STALLED_CONNECTIONS):
+            if cause not in (None, StopCause.STALLED_CATCH_UP, StopCause.STALLED_CONNECTIONS):
                 clear_run_marker(node)
-            if cause in (StopCause.COLD_START, StopCause.SILENT_LEARNER):
+            if cause in (
+                StopCause.COLD_START,
+                StopCause.SILENT_LEARNER,
+                StopCause.STALLED_CATCH_UP,
+            ):
                 process.kill()  # It has no leadership to transfer, and ignores SIGTERM for long.
         if cause is StopCause.SILENT_LEARNER:  # Without a vote, it may start from any disk.
             await self._run_etcd(start, is_learner_restart=True)
@@ -410,7 +416,8 @@ class MemberService:
         if cause is None:
             logger.error("etcd_exited", exit_status=process.returncode)
         if monitor.has_voted:
-            self._empty_starts.failed_rejoin_count = 0
+            self._empty_starts.failed_rejoin_count = self._stall_count = 0
+        self._stall_count += cause is StopCause.STALLED_CATCH_UP
         if cause is None and process.returncode == REMOVED_MEMBER_EXIT_STATUS:
             clear_run_marker(node)
         if is_replacement_pending(node.etcd_directory):

@@ -15,6 +15,7 @@ from sparsefed.cluster.node.runtime import Node
 from sparsefed.coordinator.migration.split_keys import list_split_keys
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
 from sparsefed.etcd import members as etcd_members
+from sparsefed.etcd.catch_up import STALL_TIMEOUT_SECONDS, StalledCatchUpError, watch_catch_up
 from sparsefed.etcd.compaction import compact_history
 from sparsefed.etcd.comparison.database_witnesses import DatabaseWitnesses, is_witness_missing
 from sparsefed.etcd.comparison.verification import (
@@ -67,6 +68,7 @@ class StopCause(StrEnum):
     CORRUPTION = "corruption"
     REMOVAL = "removal"
     SILENT_LEARNER = "silent_learner"
+    STALLED_CATCH_UP = "stalled_catch_up"
     STALLED_CONNECTIONS = "stalled_connections"
 
 
@@ -82,7 +84,10 @@ class MemberMonitor:
         has_crashed: bool,
         member_id: int | None = None,
         can_restart_learner: bool = False,
+        stall_count: int = 0,
     ) -> None:
+        """`stall_count` is the number of stalled catch-ups since the member last voted."""
+        self._stall_count = stall_count
         self._can_restart_learner = can_restart_learner
         self._may_defragment = True
         self._copy_time: float | None = None
@@ -116,11 +121,20 @@ class MemberMonitor:
                     scrub_log(self._node, self._witnesses.check_request, start_check_seconds),
                     self._witnesses.watch_start_damage(),
                     compact_history(self._local_client, self._node.is_quorum_slow),
+                    watch_catch_up(
+                        self._local_client,
+                        self._client,
+                        self._node.etcd_directory,
+                        self._is_recently_checked,
+                        self._get_stall_timeout_seconds,
+                    ),
                 )
                 background_tasks = [tasks.create_task(job) for job in jobs]
                 cause = await self._poll_member()
                 for task in background_tasks:
                     task.cancel()
+        except* StalledCatchUpError:
+            cause = StopCause.STALLED_CATCH_UP
         except* (CorruptMemberError, CorruptLogError, CorruptFileError) as errors:
             path = str(self._node.etcd_directory)
             logger.error("etcd_data_corrupt", path=path, error=str(errors.exceptions[0]))
@@ -133,6 +147,14 @@ class MemberMonitor:
                     await self._wait_for_other_repairs()
             self._exchange.withdraw_report()
         return cause
+
+    def _is_recently_checked(self) -> bool:
+        age_seconds = time.monotonic() - self._node.state.etcd_check_time
+        return bool(age_seconds < IDLE_POLL_SECONDS + HEALTHY_POLL_SECONDS)
+
+    def _get_stall_timeout_seconds(self) -> float:
+        """It doubles with each restart, so that a slow link or disk catches up in the end."""
+        return STALL_TIMEOUT_SECONDS * 2.0 ** (0 if self.has_voted else self._stall_count)
 
     async def _wait_for_other_repairs(self) -> None:
         """A damaged member and its copies stop one at a time, so that each finds a quorum."""

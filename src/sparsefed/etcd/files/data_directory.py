@@ -79,6 +79,13 @@ def may_have_received_database(directory: Path) -> bool:
     return True
 
 
+def count_received_bytes(directory: Path) -> int:
+    """Return the size of the temporary files into which etcd downloads the leader's database."""
+    with suppress(OSError):
+        return sum(path.stat().st_size for path in get_database_path(directory).parent.glob("tmp*"))
+    return 0
+
+
 def is_database_verified(directory: Path) -> bool:
     """Return False if etcd has replaced its database file since `mark_database_verified`."""
     with suppress(OSError):
