@@ -184,6 +184,10 @@ class Node:
     def is_slow(self) -> bool:
         return self.life_cycle.phase is Phase.SLOW
 
+    def report_stale_table(self) -> None:
+        """Close the device port. `maintain_table` opens it again."""
+        self.life_cycle.apply_event(Event.TABLE_LOST)
+
     def is_quorum_slow(self) -> bool:
         """Return whether every quorum of the reachable voters has recently needed a slow disk."""
         return time.monotonic() < self.state.slow_quorum_end_time and not self.state.is_isolated

@@ -214,6 +214,7 @@ def _create_context(node: Node, stores: Stores) -> CoordinatorContext:
         has_saturated_links=node.has_saturated_links,
         merge_peers=RingMergePeers(node, replicated) if replicated else None,
         witness=partial(ask_witness, node, replicated) if replicated else None,
+        report_stale_table=node.report_stale_table,
     )
 
 

@@ -20,8 +20,7 @@ from sparsefed.cluster.node.status import get_local_status
 from sparsefed.cluster.node.stores import ReplicatedStores, SingleNodeStores, open_stores
 from sparsefed.cluster.rotation.outdated_certificates import report_outdated_certificates
 from sparsefed.cluster.services.blob_maintenance import maintain_blobs, maintain_local_blobs
-from sparsefed.cluster.services.table_maintenance import maintain_table
-from sparsefed.coordinator.devices.log import RecordLog
+from sparsefed.cluster.services.table_maintenance import maintain_table, open_log
 from sparsefed.coordinator.leader.merge import compile_merge
 from sparsefed.coordinator.leader.partial_sum_service import PartialSumService
 from sparsefed.etcd.comparison.voters import compare_members_periodically
@@ -41,7 +40,7 @@ async def run_storage_service(node: Node) -> None:
 
 async def _run_single_node(node: Node, stores: SingleNodeStores) -> None:
     metadata = stores.metadata
-    log = RecordLog(metadata, stores.blobs, node.table_directory)
+    log = open_log(node, stores)
     await read_all_entries(metadata)  # The node becomes ready only after this.
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(repeat_check(lambda: scrub_database(node, metadata), node.record_scrub))
@@ -54,7 +53,7 @@ async def _run_replica(node: Node, stores: ReplicatedStores) -> None:
     (manifest, model_version), placement = load_current_model(node), stores.get_placement()
     partial_sums = PartialSumService(manifest, stores.blobs, node.cache_directory, model_version)
     health = HealthMonitor(node, stores)
-    log = RecordLog(stores.metadata, stores.blobs, node.table_directory)
+    log = open_log(node, stores)
     if len(placement.list_holders(node.name)) < len(placement.nodes):
         asyncio.get_running_loop().run_in_executor(None, compile_merge, manifest)
 

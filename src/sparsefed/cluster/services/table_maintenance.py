@@ -9,14 +9,12 @@ import structlog
 
 from sparsefed.cluster.node.life_cycle import RECOVERED_PHASES, Event, Phase
 from sparsefed.cluster.node.runtime import Node
+from sparsefed.cluster.node.stores import Stores
 from sparsefed.coordinator.devices.log import RecordLog
 from sparsefed.storage.metadata import MetadataUnavailableError
 from sparsefed.storage.scrubbing import MINIMUM_INTERVAL_SECONDS
 
 _RETRY_SECONDS = 0.2
-_POSITION_POLL_SECONDS = 1.0
-# Requests wait for a rebuild that takes less, and keep their connections.
-_SHORT_REBUILD_SECONDS = 2.0
 # A step delays the other nodes' writes by about 2 ms. A pass over 10,000,000 records takes 80
 # minutes, and under 1% of a core.
 _SCRUB_STEP_SIZE = 1024
@@ -27,6 +25,15 @@ _PAUSE_SECONDS_PER_RECORD, _MAXIMUM_PAUSE_SECONDS = 0.005, 600.0
 _logger = structlog.get_logger()
 
 
+def open_log(node: Node, stores: Stores) -> RecordLog:
+    return RecordLog(
+        stores.metadata,
+        stores.blobs,
+        node.table_directory,
+        report_stale_table=node.report_stale_table,
+    )
+
+
 async def maintain_table(node: Node, log: RecordLog) -> None:
     # After the repair, a rebuild reads its checkpoint from the local disk.
     await node.life_cycle.wait_for_phase(Phase.LOADING_TABLE, *RECOVERED_PHASES)
@@ -35,21 +42,15 @@ async def maintain_table(node: Node, log: RecordLog) -> None:
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(log.follow())
         tasks.create_task(_scrub_table(log))
-        tasks.create_task(_stop_serving_during_rebuilds(node, log))
+        tasks.create_task(_resume_serving(node, log))
 
 
-async def _stop_serving_during_rebuilds(node: Node, log: RecordLog) -> NoReturn:
-    """Devices then use another node, until this one has replayed the log after its checkpoint."""
+async def _resume_serving(node: Node, log: RecordLog) -> NoReturn:
+    """After `Node.report_stale_table`, devices use other nodes until this one has caught up."""
     while True:
-        await asyncio.sleep(_POSITION_POLL_SECONDS)
-        try:
-            if log.table.get_position() is None:
-                async with asyncio.timeout(_SHORT_REBUILD_SECONDS):
-                    await log.catch_up()
-        except (MetadataUnavailableError, TimeoutError):
-            node.life_cycle.apply_event(Event.TABLE_LOST)
-            await _catch_up(log)
-            node.life_cycle.apply_event(Event.TABLE_REBUILT)
+        await node.life_cycle.wait_for_phase(Phase.LOADING_TABLE)
+        await _catch_up(log)
+        node.life_cycle.apply_event(Event.TABLE_REBUILT)
 
 
 async def _catch_up(log: RecordLog) -> None:

@@ -24,6 +24,7 @@ import msgspec
 import structlog
 
 from sparsefed.coordinator.devices import log_pages
+from sparsefed.coordinator.devices.log_backlog import LogBacklog
 from sparsefed.coordinator.devices.log_format import (
     BATCH_KIND,
     Claim,
@@ -50,6 +51,7 @@ from sparsefed.coordinator.state.transactions import (
     run_queries,
 )
 from sparsefed.protocol.messages import compute_digest
+from sparsefed.storage.blob_transport import MAXIMUM_IDLE_CONNECTION_COUNT
 from sparsefed.storage.blobs import BlobData, BlobStore, BlobUnavailableError
 from sparsefed.storage.file_locks import acquire_lock
 from sparsefed.storage.hedging import discard_outcome
@@ -66,9 +68,10 @@ from sparsefed.storage.metadata import (
 _INLINE_BYTES = 2048
 # A batch may be committed this many pages after its blob was written.
 _BLOB_PAGE_COUNT = 64
-_CONCURRENT_READ_COUNT = 8
+# Entries are applied in groups, whose blobs are read concurrently, on the idle connections.
+_GROUP_ENTRY_COUNT, _GROUP_BLOB_COUNT = 48, MAXIMUM_IDLE_CONNECTION_COUNT
 _COMMIT_ATTEMPT_COUNT = 8
-_REBUILD_TIMEOUT_SECONDS = 5.0
+_BACKLOG_TIMEOUT_SECONDS = 5.0
 _LOCK_TIMEOUT_SECONDS, _LOCK_POLL_SECONDS = 5.0, 0.001
 _CLAIM_WAIT_SECONDS, _CLAIM_POLL_SECONDS = 0.5, 0.01
 # Every read of the tail transfers the claim, also after its writer has failed or was refused.
@@ -105,26 +108,29 @@ class RecordLog:
         blobs: BlobStore,
         table_directory: Path,
         witness: Witness | None = None,
+        report_stale_table: Callable[[], object] = bool,
     ) -> None:
         self.table = RecordTable(table_directory)
         self._metadata = metadata
         self._blobs = blobs
         self._witness = witness
         self._lock_path = get_lock_path(table_directory)
+        replay_path = self._lock_path.with_suffix(".replay")
+        self._backlog = LogBacklog(self.table, replay_path, report_stale_table)
         self._tail_read = SharedRead(self._apply_tail)
         self._end: LogEnd | None = None
         self._own_rows: dict[int, Rows] = {}
         self._claim_lock, self._apply_lock = asyncio.Lock(), asyncio.Lock()
 
     async def catch_up(self) -> LogEnd:
-        """Apply every entry that was committed before the call. A rebuild outlives a timeout."""
-        if self.table.get_position() is not None:
+        """Apply every entry that was committed before the call. A replay outlives a timeout."""
+        if self._get_recent_position() is not None:
             return await self._tail_read.read()
         try:
-            async with asyncio.timeout(_REBUILD_TIMEOUT_SECONDS):
+            async with asyncio.timeout(_BACKLOG_TIMEOUT_SECONDS):
                 return await self._tail_read.read()
         except TimeoutError:
-            raise MetadataUnavailableError("the node is rebuilding its device table") from None
+            raise MetadataUnavailableError("the node is loading its device table") from None
 
     async def read(
         self, function: Callable[[RecordTable], ResultT], last_batch_id: int = 0
@@ -144,7 +150,7 @@ class RecordLog:
     async def run_queries(self, queries: Sequence[RecordQuery[object]]) -> QueryResults:
         """Also apply the log up to their snapshot, if the same request can return its entries."""
         keys = [query.key for query in queries]
-        if (position := self.table.get_position()) is None:
+        if (position := self._get_recent_position()) is None:
             return await run_queries(self._metadata, queries)
         request = log_pages.create_tail_request(position)
         entries, stored = await self._metadata.read_with_range(keys, request)
@@ -238,7 +244,7 @@ class RecordLog:
                 if not end.page <= batch.last_page <= end.page + 2 * _BLOB_PAGE_COUNT:
                     break
                 attempt = _create_attempt(batch, transaction, end)
-                if position := self.table.get_position():
+                if position := self._get_recent_position():
                     attempt.range_request = log_pages.create_tail_request(position)
                 is_committed = await commit(attempt)
                 is_applied = await self._apply_attached(position, attempt.range_entries)
@@ -308,6 +314,10 @@ class RecordLog:
             await self.discard_table(str(error))
             raise
 
+    def _get_recent_position(self) -> Position | None:
+        """Return None if the table is missing, or if one read could not bring it up to date."""
+        return None if self._backlog.is_pending else self.table.get_position()
+
     def _has_reached(self, end: LogEnd) -> bool:
         position = self.table.get_position()
         return position is not None and position.revision >= end.revision
@@ -335,13 +345,24 @@ class RecordLog:
             raise MetadataUnavailableError(f"cannot update the device table: {error}") from error
 
     async def _advance_table(self) -> LogEnd:
-        while True:
-            position = self.table.get_position()
-            if not (position and (tail := await log_pages.read_tail(self._metadata, position))):
-                await self._rebuild_table(position)
-            elif await self._apply_entries(position, tail.entries) and tail.end:
-                self._end = tail.end
-                return tail.end
+        if (end := await self._apply_next_read()) is None:
+            async with self._backlog.lock_replay():
+                while (end := await self._apply_next_read()) is None:
+                    pass
+        self._backlog.mark_applied()
+        self._end = end
+        return end
+
+    async def _apply_next_read(self) -> LogEnd | None:
+        """Return None if the table is not current yet."""
+        position = self.table.get_position()
+        tail = position and await log_pages.read_tail(self._metadata, position)
+        if not (tail and tail.end):
+            self._backlog.mark_pending()
+        if not (position and tail):
+            await self._rebuild_table(position)
+            return None
+        return tail.end if await self._apply_entries(position, tail.entries) else None
 
     async def _apply_entries(
         self, start: Position, entries: list[tuple[Position, LogEntry]]
@@ -351,7 +372,7 @@ class RecordLog:
         counts: dict[Position | None, int] = {item: count for count, item in enumerate(positions)}
         async with self._apply_lock:
             while (count := counts.get(position := self.table.get_position())) is not None:
-                if not (group := entries[count : count + _CONCURRENT_READ_COUNT]):
+                if not (group := _select_group(entries[count:])):
                     return True
                 batches = await self._read_batches(group)
                 async with self._lock_table():
@@ -412,6 +433,12 @@ class RecordLog:
 def get_lock_path(table_directory: Path) -> Path:
     """Return the file that a process has open only while it holds or awaits the table's lock."""
     return table_directory.with_name(f"{table_directory.name}.lock")
+
+
+def _select_group(entries: list[tuple[Position, LogEntry]]) -> list[tuple[Position, LogEntry]]:
+    group = entries[:_GROUP_ENTRY_COUNT]
+    blob_indices = [index for index, (_, entry) in enumerate(group) if entry.blob]
+    return group[: min(blob_indices[_GROUP_BLOB_COUNT:], default=None)]
 
 
 def _create_attempt(batch: Batch, transaction: Transaction, end: LogEnd) -> Transaction:

@@ -27,7 +27,8 @@ PAGE_ENTRY_COUNT = 16
 CHECKPOINT_QUERY = query_record(keys.TABLE_CHECKPOINT_KEY, TableCheckpoint)
 LAST_BATCH_QUERY = RecordQuery(keys.LAST_BATCH_KEY, lambda entry: int(entry.value) if entry else 0)
 
-_READ_LIMIT = 4096
+# About 400 kB from each of two members. Every batch of a node that is behind reads this many keys.
+_READ_LIMIT = 256
 _LOG_END_KEY = get_prefix_end(keys.LOG_PREFIX)
 # A new log starts this far after the last checkpoint, which is beyond any page of the old one.
 _NEW_LOG_PAGE_GAP = 2**32
@@ -68,7 +69,16 @@ def create_tail_request(position: Position) -> RangeRequest:
 
 
 async def read_tail(metadata: MetadataStore, position: Position) -> Tail | None:
-    return decode_tail(await metadata.read_range(*create_tail_request(position)), position)
+    """Like `decode_tail`. An incomplete result has an entry, however many keys its pages have."""
+    start, end, limit = create_tail_request(position)
+    while True:
+        stored = await metadata.read_range(start, end, limit)
+        tail = decode_tail(stored, position)
+        if len(stored) < limit or (tail and (tail.entries or tail.end)):
+            return tail
+        if tail is None and stored[-1].key >= keys.get_entry_key(position.page, position.batch_id):
+            return None
+        limit *= 2
 
 
 def decode_tail(stored: list[Entry], position: Position) -> Tail | None:

@@ -39,11 +39,15 @@ class CoordinatorContext:
     is_failing_over: Callable[[], bool] = bool
     """Whether another voter has just become silent."""
     witness: Witness | None = None
+    report_stale_table: Callable[[], object] = bool
+    """Makes the node refuse devices until its table is current."""
 
     @cached_property
     def log(self) -> RecordLog:
         table_directory = get_table_directory(self.cache_directory)
-        return RecordLog(self.metadata, self.blobs, table_directory, self.witness)
+        return RecordLog(
+            self.metadata, self.blobs, table_directory, self.witness, self.report_stale_table
+        )
 
     @cached_property
     def fleet(self) -> FleetStore:

@@ -1,0 +1,124 @@
+"""A node that returns far behind the others neither holds devices nor keeps their links full."""
+
+import itertools
+import socket
+from unittest.mock import AsyncMock
+
+import pytest
+from aetcd.rpc import rpc_pb2
+
+from sparsefed.coordinator.devices.log_pages import PAGE_ENTRY_COUNT
+from sparsefed.etcd import catch_up
+from sparsefed.etcd.files.database_file import get_database_path
+from sparsefed.etcd.members import list_members
+from sparsefed.storage.metadata import MetadataUnavailableError
+from tests.support.etcd import connect_etcd, create_local_cluster, retry_until_available
+from tests.support.injection import inject_patch
+from tests.support.operated_cluster import run_operated_cluster
+from tests.support.patches.lagging_nodes import (
+    HOLD_FILE_NAME,
+    STALL_FILE_NAME,
+    hold_replay,
+    stall_catch_up,
+)
+from tests.support.polling import wait_until
+
+POLL_COUNT = 10
+
+
+@pytest.mark.integration
+def test_node_closes_its_device_port_until_it_has_replayed_the_log(tmp_path, monkeypatch):
+    read_limit = 3 * PAGE_ENTRY_COUNT
+    inject_patch(monkeypatch, tmp_path, hold_replay, read_limit)
+    with run_operated_cluster(tmp_path / "cluster", 3) as operated:
+        cluster, node = operated.cluster, operated.cluster.nodes["node2"]
+        config, hold_path = cluster.config.get_node(node.name), node.data_directory / HOLD_FILE_NAME
+
+        def is_port_closed():
+            with socket.socket() as connection:
+                return connection.connect_ex((config.host, config.device_port)) != 0
+
+        node.pause()
+        hold_path.touch()
+        for index in range(2 * read_limit):
+            operated.client.enroll_devices([(f"device-{index}", "Oslo", 128)])
+        node.resume()
+
+        wait_until(is_port_closed)
+        wait_until(lambda: cluster.get_unready_reason(node.name) == "loading the device table")
+        cluster.wait_until_ready(names=["node0", "node1"])
+
+        hold_path.unlink()
+        cluster.wait_until_ready()
+        wait_until(lambda: not is_port_closed())
+
+
+@pytest.mark.integration
+async def test_member_with_a_stalled_catch_up_restarts_and_keeps_its_vote(tmp_path, monkeypatch):
+    inject_patch(monkeypatch, tmp_path, stall_catch_up)
+    with create_local_cluster(tmp_path / "cluster") as cluster:
+        cluster.start()
+        cluster.wait_until_ready()
+        node = cluster.nodes["node2"]
+        async with connect_etcd(cluster) as client:
+            members = await retry_until_available(lambda: list_members(client))
+
+            (node.data_directory / STALL_FILE_NAME).touch()
+
+            def has_restarted():
+                return '"etcd_restart"' in node.log_path.read_text().partition("stalled_catch")[2]
+
+            wait_until(has_restarted)
+            cluster.wait_until_ready()
+            assert sorted(await retry_until_available(lambda: list_members(client))) == sorted(
+                members
+            )
+
+
+async def is_stall_detected(directory, case):
+    """Return whether the watch fails within `POLL_COUNT` polls of a member 4,000 entries behind."""
+    polls, download_path = itertools.count(), get_database_path(directory).with_name("tmp123")
+    download_path.parent.mkdir(parents=True)
+
+    def is_current():
+        if (index := next(polls)) == POLL_COUNT:
+            raise TimeoutError
+        status.raftIndex += case == "receiving_entries"
+        status.header.revision += case == "applying_entries"
+        if case == "receiving_the_database":
+            download_path.write_bytes(bytes(index))
+        return case == "recently_checked"
+
+    status = rpc_pb2.StatusResponse(leader=int(case != "without_a_leader"), raftIndex=1000)
+    status.header.revision = 4990 if case == "slightly_behind" else 1000
+    local_client, client = AsyncMock(), AsyncMock()
+    local_client.read.return_value = status
+    client.read.return_value.header.revision = 5000
+    if case == "without_a_quorum":
+        client.read.side_effect = MetadataUnavailableError
+    if case == "learner":
+        directory.with_suffix(".previous").mkdir()
+    with pytest.raises((TimeoutError, catch_up.StalledCatchUpError)) as error:
+        await catch_up.watch_catch_up(local_client, client, directory, is_current, lambda: 0)
+    return error.type is catch_up.StalledCatchUpError
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        "stalled",
+        "receiving_entries",
+        "applying_entries",
+        "receiving_the_database",
+        "recently_checked",
+        "slightly_behind",
+        "without_a_leader",
+        "without_a_quorum",
+        "learner",
+    ],
+)
+async def test_only_a_voter_without_progress_is_restarted(tmp_path, monkeypatch, case):
+    monkeypatch.setattr(catch_up, "_POLL_SECONDS", 0)
+    monkeypatch.setattr(catch_up, "_HEALTHY_POLL_SECONDS", 0)
+
+    assert await is_stall_detected(tmp_path / "etcd", case) == (case == "stalled")
