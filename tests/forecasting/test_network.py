@@ -91,6 +91,22 @@ def test_forward_pass_skips_outer_shells_whose_heads_are_zero(zero_shells, skipp
     np.testing.assert_allclose(outputs, expected, rtol=1e-10)
 
 
+@pytest.mark.parametrize("pruned_shell", [1, 2])
+@pytest.mark.parametrize("used_rows", [[], [0, 3]])
+def test_forward_pass_skips_last_channels_whose_heads_are_zero(pruned_shell, used_rows):
+    weights, channels, _ = create_inputs(3)
+    tensors = unflatten_slice(MANIFEST, weights, 3)
+    head = tensors[architecture.get_head_name(2, pruned_shell)]
+    unused_rows = np.delete(np.arange(len(head)), used_rows)
+    head[unused_rows] = 0
+    torch_tensors = create_torch_tensors(weights, 3)
+    expected = [compute_torch_output(torch_tensors, n, channels).detach() for n in (1, 2, 3)]
+    tensors[architecture.get_kernel_name(2, pruned_shell)][unused_rows] = np.nan
+    batch = Batch(gather_windows(channels, ORIGIN_ROWS), CONTEXT)
+    outputs = create_network(weights, 3).compute_outputs(batch)
+    np.testing.assert_allclose(outputs, expected, rtol=1e-10)
+
+
 @pytest.mark.parametrize("shell_count", [1, 2, 3])
 @pytest.mark.parametrize("chunk_size", [100, 10**6])
 def test_gradients_equal_pytorch(shell_count, chunk_size, monkeypatch):
@@ -116,6 +132,22 @@ def test_gradients_equal_pytorch(shell_count, chunk_size, monkeypatch):
         for name, expected_gradient in zip(names, expected, strict=True):
             assert expected_gradient.abs().max() > 1e-4
             np.testing.assert_allclose(gradients[name], expected_gradient, atol=1e-9, err_msg=name)
+
+
+def test_a_step_omits_only_changes_below_its_tolerance(monkeypatch):
+    monkeypatch.setattr(network, "GRADIENT_CHUNK_SIZE", 100)
+    weights, channels, targets = create_inputs(3)
+    for shell in (1, 2):
+        unflatten_slice(MANIFEST, weights, 3)[architecture.get_head_name(2, shell)][::2] *= 1e-5
+    batch, results = Batch(gather_windows(channels, ORIGIN_ROWS), CONTEXT), []
+    for tolerance in (0, 1e-10):
+        results.append(weights.copy())
+        model = create_network(results[-1], 3)
+        model.step_tolerance = tolerance
+        model.apply_gradient(batch, targets, np.full(len(targets), 1e-6))
+    exact, approximate = results
+    assert np.count_nonzero(approximate == weights) > np.count_nonzero(exact == weights) + 100
+    np.testing.assert_allclose(approximate, exact, rtol=0, atol=1e-10)
 
 
 def test_a_step_changes_each_tensor_by_a_bounded_norm(monkeypatch):

@@ -10,7 +10,7 @@ is added to the first layer at its newest position.
 import math
 import threading
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -28,12 +28,14 @@ from sparsefed.forecasting.quantiles.correction import Correction
 from sparsefed.process.threads import process_parts
 
 GRADIENT_CHUNK_SIZE = 1 << 17
-"""The most elements of a kernel's gradient that exist at a time, in each thread."""
+"""The most elements of a gradient that are clipped together, or exist at a time in shell 0."""
 ERROR_LIMIT = 4.0
 """The error, in scales of its row, above which the loss is linear."""
 STEP_NORM_LIMIT = 0.1
 """The largest change of one tensor in one step. Without it, outliers make SGD diverge."""
 _MINIMUM_PRODUCT_ROW_COUNT = 100  # BLAS copies the right factor for each part of a product.
+_MAXIMUM_COPIED_SHARE = 0.25  # Of a kernel's rows. It bounds the memory of their copy.
+_MINIMUM_SKIPPED_SHARE = 0.3  # With fewer, copying the other rows costs more than their product.
 
 
 @dataclass(frozen=True)
@@ -74,6 +76,8 @@ class Network:
         self, tensors: Mapping[str, Floats], shell_count: int, multipliers: Multipliers
     ) -> None:
         self.correction = Correction.from_tensors(tensors)
+        self.step_tolerance = 0.0
+        """A step may omit a smaller change of a weight in an outer shell's large kernel."""
         self._shell_count = shell_count
         self._layers = [
             _create_blocks(tensors, layer, shell_count, multipliers)
@@ -89,12 +93,8 @@ class Network:
 
     def compute_outputs(self, batch: Batch) -> Floats:
         """Return `outputs[shell, sample]`: the output of the slice that ends with each shell."""
-        # Until the fleet trains an outer shell, its heads are zero, and nothing narrower reads it.
-        used_shells = (
-            block.shell for blocks in self._layers for block in blocks if block.head.any()
-        )
-        shell_count = max(used_shells, default=0) + 1
-        return self._apply_heads(self._compute_activations(batch, shell_count), shell_count)
+        layers = _prune_layers(self._layers)
+        return self._apply_heads(layers, _compute_activations(layers, batch))
 
     def apply_gradient(self, batch: Batch, targets: Floats, rates: Floats) -> None:
         """Take one SGD step on the Huber loss, with a learning rate for each sample.
@@ -102,8 +102,8 @@ class Network:
         Each shell descends the loss of the slice that it completes. Narrower shells get no
         gradient from it, so wide devices cannot make the narrow slice worse.
         """
-        activations = self._compute_activations(batch, self._shell_count)
-        errors = self._apply_heads(activations, self._shell_count) - targets
+        activations = _compute_activations(self._layers, batch)
+        errors = self._apply_heads(self._layers, activations) - targets
         errors = np.clip(errors, -ERROR_LIMIT, ERROR_LIMIT)
         shell_steps = errors * (rates / len(targets))
         steps = np.zeros_like(activations[-1])
@@ -117,30 +117,12 @@ class Network:
             steps *= outputs > 0
             steps = self._update_kernels(layer, activations[layer], batch.context, steps)
 
-    def _compute_activations(self, batch: Batch, shell_count: int) -> list[Floats]:
-        activations = [batch.windows]
-        for blocks, kernel_size in zip(self._layers, architecture.KERNEL_SIZES, strict=True):
-            patches = activations[-1].reshape(len(activations[-1]) * kernel_size, -1)
-            outputs = np.empty(
-                (blocks[shell_count - 1].outputs.stop, patches.shape[1]), patches.dtype
-            )
-            for block in blocks[:shell_count]:
-                block_outputs = outputs[block.outputs]
-                _multiply_matrices(block.kernel, patches[: block.kernel.shape[1]], block_outputs)
-                if block.context_kernel is not None:
-                    newest = np.s_[-batch.context.shape[1] :]
-                    block_outputs[:, newest] += block.context_kernel @ batch.context
-                if block.kernel_gain != 1:
-                    block_outputs *= block.kernel_gain
-            activations.append(np.maximum(outputs, 0, out=outputs))
-        return activations
-
-    def _apply_heads(self, activations: list[Floats], shell_count: int) -> Floats:
-        """Sum the heads of `shell_count` shells. Each reads the newest position of its layer."""
+    def _apply_heads(self, layers: list[list[_Block]], activations: list[Floats]) -> Floats:
+        """Sum the heads, each of which reads the newest position of its layer."""
         sample_count = activations[-1].shape[1]
         shell_sums = np.zeros((self._shell_count, sample_count), activations[0].dtype)
-        for blocks, outputs in zip(self._layers, activations[1:], strict=True):
-            for block in blocks[:shell_count]:
+        for blocks, outputs in zip(layers, activations[1:], strict=True):
+            for block in blocks:
                 newest = outputs[block.outputs, -sample_count:]
                 shell_sums[block.shell] += block.head_gain * (block.head @ newest)
         return np.cumsum(shell_sums, axis=0)
@@ -165,8 +147,42 @@ class Network:
                 own = slice(own_start, fan_in)
                 _multiply_matrices(block.kernel[:, own].T, steps, input_steps[own])
                 own_start = fan_in
-            _update_kernel(block.kernel, steps, patches[:fan_in])
+            rows = None
+            if block.shell and block.kernel.size > GRADIENT_CHUNK_SIZE:
+                rows = _select_changed_rows(steps, patches[:fan_in], self.step_tolerance)
+            _update_kernel(block.kernel, steps, patches[:fan_in], rows)
         return input_steps.reshape(inputs.shape)
+
+
+def _prune_layers(layers: list[list[_Block]]) -> list[list[_Block]]:
+    """Omit outer channels that no nonzero head reads. Outer heads start at 0, and move slowly."""
+    used_shells = (block.shell for blocks in layers for block in blocks if block.head.any())
+    stop = max(used_shells, default=0) + 1
+    last_blocks = layers[-1][:1]
+    for block in layers[-1][1:stop]:
+        kernel, head, start = block.kernel, block.head, last_blocks[-1].outputs.stop
+        if len(rows := np.flatnonzero(head)) <= _MAXIMUM_COPIED_SHARE * len(head):
+            kernel, head = kernel[rows], head[rows]
+        outputs = slice(start, start + len(head))
+        last_blocks.append(replace(block, outputs=outputs, kernel=kernel, head=head))
+    return [*(blocks[:stop] for blocks in layers[:-1]), last_blocks]
+
+
+def _compute_activations(layers: list[list[_Block]], batch: Batch) -> list[Floats]:
+    activations = [batch.windows]
+    for blocks, kernel_size in zip(layers, architecture.KERNEL_SIZES, strict=True):
+        patches = activations[-1].reshape(len(activations[-1]) * kernel_size, -1)
+        outputs = np.empty((blocks[-1].outputs.stop, patches.shape[1]), patches.dtype)
+        for block in blocks:
+            block_outputs = outputs[block.outputs]
+            _multiply_matrices(block.kernel, patches[: block.kernel.shape[1]], block_outputs)
+            if block.context_kernel is not None:
+                newest = np.s_[-batch.context.shape[1] :]
+                block_outputs[:, newest] += block.context_kernel @ batch.context
+            if block.kernel_gain != 1:
+                block_outputs *= block.kernel_gain
+        activations.append(np.maximum(outputs, 0, out=outputs))
+    return activations
 
 
 def _list_row_chunks(matrix: Floats, minimum_row_count: int) -> list[slice]:
@@ -184,19 +200,35 @@ def _multiply_matrices(left: Floats, right: Floats, product: Floats) -> None:
         )
 
 
-def _update_kernel(kernel: Floats, output_steps: Floats, inputs: Floats) -> None:
+def _select_changed_rows(steps: Floats, inputs: Floats, tolerance: float) -> Rows | None:
+    """Return the rows of `steps @ inputs.T` that may reach `tolerance`, or None if most may."""
+    is_skipped = np.abs(steps) @ np.abs(inputs).max(axis=0) < tolerance
+    return np.flatnonzero(~is_skipped) if is_skipped.mean() >= _MINIMUM_SKIPPED_SHARE else None
+
+
+def _update_kernel(
+    kernel: Floats, output_steps: Floats, inputs: Floats, selected_rows: Rows | None
+) -> None:
+    clipped_count = _list_row_chunks(kernel, 1)[0].stop
+    part_length = math.ceil(_MINIMUM_PRODUCT_ROW_COUNT / clipped_count) * clipped_count
     # In the smallest tier, a new array for each part would be mapped, and cost its page faults.
-    parts, thread_state = _list_row_chunks(kernel, 1), threading.local()
+    thread_state = threading.local()
 
-    def update_rows(rows: slice) -> None:
+    def update_rows(part: slice) -> None:
         if not hasattr(thread_state, "buffer"):
-            shape, dtype = kernel[parts[0]].shape, np.result_type(output_steps, inputs)
+            shape, dtype = kernel[:part_length].shape, np.result_type(output_steps, inputs)
             thread_state.buffer = np.empty(shape, dtype)
-        steps = output_steps[rows]
-        change = np.matmul(steps, inputs.T, out=thread_state.buffer[: len(steps)])
-        _subtract_clipped(kernel[rows], change, len(change) / len(kernel))
+        rows = part if selected_rows is None else selected_rows[part]
+        weights = kernel[rows]
+        changes = np.matmul(output_steps[rows], inputs.T, out=thread_state.buffer[: len(weights)])
+        for start in range(0, len(changes), clipped_count):
+            change = changes[start : start + clipped_count]
+            _subtract_clipped(weights[start:][: len(change)], change, len(change) / len(kernel))
+        if selected_rows is not None:
+            kernel[rows] = weights
 
-    process_parts(update_rows, parts)
+    starts = range(0, len(kernel if selected_rows is None else selected_rows), part_length)
+    process_parts(update_rows, [slice(start, start + part_length) for start in starts])
 
 
 def _subtract_clipped(weights: Floats, change: Floats, tensor_share: float) -> None:
