@@ -35,25 +35,29 @@ from sparsefed.simulation.scenario.traffic import generate_telemetry
 CONFIG = ForecasterConfig(16_250_000)
 
 
-def create_assignment(manifest, tier):
+def create_assignment(manifest, tier, maximum_shell_count):
     plan = create_plan(manifest, Settings(daily_bytes=10**7), {}, pace=Pace.FAST)
-    shell_count, recipe = get_shell_count(tier, manifest), plan.recipe
+    shell_count, recipe = min(get_shell_count(tier, manifest), maximum_shell_count), plan.recipe
     shell = plan.shells[shell_count - 1]
     arguments = recipe.step_count, recipe.learning_rate, recipe.compression, shell.nonzero_count
     return Assignment(shell_count, 0, *arguments, shell.norm_bound, shell.upload_bytes)
 
 
-def measure_device(index, manifest, tier, update_count, seconds, digest):
+def measure_device(index, manifest, arguments, seconds, digest):
     def measure_call(name, function, *arguments):
         start = time.process_time()
         result = function(*arguments)
         seconds[name] += time.process_time() - start
         return result
 
+    tier, assignment = (
+        arguments.tier,
+        create_assignment(manifest, arguments.tier, arguments.shell_count),
+    )
     telemetry = generate_telemetry(51, index, 0, 14).select_columns(CONFIG.columns)
     agent = Agent(Credential("ap", index, tier, b"", (), "", 0, 10**7), manifest, MemoryStorage())
-    reply = SimpleNamespace(assignment=create_assignment(manifest, tier), head_version=0)
-    for _ in range(update_count):
+    reply = SimpleNamespace(assignment=assignment, head_version=0)
+    for _ in range(arguments.update_count):
         forecaster = Forecaster(manifest, lambda: telemetry)  # A cache must not span updates.
         trainer = SimpleNamespace(train=partial(measure_call, "trainer", forecaster.train))
         measure_call("report", Reporter(agent, forecaster, Host())._measure_errors)
@@ -65,6 +69,7 @@ def measure_device(index, manifest, tier, update_count, seconds, digest):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--tier", type=int, default=128)
+    parser.add_argument("--shell-count", type=int, default=3, help="the most shells to train")
     parser.add_argument("--device-count", type=int, default=3)
     parser.add_argument("--update-count", type=int, default=3)
     parser.add_argument("--agent-heap", action="store_true", help="use an agent's malloc options")
@@ -74,7 +79,7 @@ def main():
     LocalModel.is_usable, Agent.is_ready_for = True, lambda *_: True  # Both need a coordinator.
     seconds = dict.fromkeys(["report", "trainer", "around the trainer"], 0.0)
     for index in range(arguments.device_count):
-        measure_device(index, manifest, arguments.tier, arguments.update_count, seconds, digest)
+        measure_device(index, manifest, arguments, seconds, digest)
     seconds["around the trainer"] -= seconds["trainer"]
     count = arguments.device_count * arguments.update_count
     times = (f"{name} {1e3 * total / count:.0f} ms" for name, total in seconds.items())

@@ -2,11 +2,19 @@
 
 import dataclasses
 
+import numpy as np
 import pytest
 
+from sparsefed.compression.codec import encode_dense
+from sparsefed.device.host import Host
 from sparsefed.device.reporter import Reporter
-from sparsefed.protocol.messages import CheckIn
+from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.forecasting.forecaster import Forecaster
+from sparsefed.model.weights import compute_shell_checksum
+from sparsefed.protocol.messages import CheckIn, Part
+from sparsefed.simulation.scenario.traffic import generate_telemetry
 from sparsefed.units import SECONDS_PER_HOUR
+from tests.device.test_state import create_agent
 from tests.support.coordinator_harness import START_TIME
 from tests.support.devices.device_doubles import run_devices
 
@@ -47,6 +55,21 @@ def test_own_trainer_gets_new_weights_for_each_ratio_and_keeps_its_method_names(
     device.trainer.measure_regression_ratio = lambda weights, _: 2.0 if weights[0] == 7 else 1.0
     run_devices([device], START_TIME + 3 * SECONDS_PER_HOUR)
     assert set(list_reports(device)) == {100}
+
+
+@pytest.mark.parametrize(("moved_shells", "expected_count"), [([0], 1), ([0, 1], 2), ([2], 3)])
+def test_forecaster_reports_the_same_without_seeded_outer_shells(moved_shells, expected_count):
+    manifest = create_manifest(ForecasterConfig(20_000))
+    agent, telemetry = create_agent(manifest=manifest), generate_telemetry(1, 0, 0, 3)
+    for shell, size in enumerate(np.diff(manifest.shell_bounds)):
+        lattice = np.random.default_rng(0).integers(-1, 2, size, np.int8) * (shell in moved_shells)
+        data, checksum = encode_dense(lattice), compute_shell_checksum(lattice)
+        agent.head.receive_part(Part(shell, 0, 1, 0, len(data), len(data), checksum), data)
+    forecaster, calls = Forecaster(manifest, lambda: telemetry), []
+    measure_ratio = forecaster.measure_error_ratio
+    forecaster.measure_error_ratio = lambda *model: calls.append((model[1], measure_ratio(*model)))
+    Reporter(agent, forecaster, Host()).add_reports(agent.create_check_in(0, 0, 0))
+    assert calls == [(expected_count, pytest.approx(measure_ratio(agent.head.get_weights(), 3)))]
 
 
 def test_report_is_repeated_after_a_failed_check_in(start_fleet):

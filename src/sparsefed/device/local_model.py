@@ -148,6 +148,13 @@ class LocalModel:
         shells = self._shells[: self.count_shells(version)]
         return self._initial_weights is None and all(shell.is_zero_at(version) for shell in shells)
 
+    def count_unseeded_shells(self) -> int:
+        """Return the head's shell count without the outer shells that have their seeded weights."""
+        count = self.shell_count
+        while count > 1 and self._initial_weights is None and self._shells[count - 1].is_zero:
+            count -= 1
+        return count
+
     def require_copies(self, versions: Container[int]) -> None:
         """Keep a copy of each of `versions` that a shell leaves or receives from now on."""
         for shell in self._shells:

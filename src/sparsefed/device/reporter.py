@@ -7,7 +7,12 @@ from typing import NamedTuple
 
 from sparsefed.device.agent import Agent
 from sparsefed.device.host import Host
-from sparsefed.device.serving.comparison import CandidateComparison, Scorer, TrainerScorer
+from sparsefed.device.serving.comparison import (
+    CandidateComparison,
+    Scorer,
+    TrainerScorer,
+    WeightsLoader,
+)
 from sparsefed.device.trainer import Trainer
 from sparsefed.protocol.faults import DeviceFault
 from sparsefed.protocol.messages import Action, CheckIn, Reply, round_error_percent
@@ -112,7 +117,10 @@ class Reporter:
             return self._unsent_errors
         self._next_error_uptime = now + _ERROR_RATIO_SECONDS
         self._measured_version_count = self._held_version_count
-        get_weights, shell_count = self._model.get_weights, self._model.shell_count
+        shell_count = self._model.shell_count
+        if getattr(self._trainer, "ignores_seeded_shells", False):
+            shell_count = self._model.count_unseeded_shells()
+        get_weights: WeightsLoader = functools.partial(self._model.get_weights, None, shell_count)
         if prepare_ratio := getattr(self._trainer, "prepare_error_ratio", None):
             prepare_ratio()
             get_weights = functools.cache(get_weights)  # Any other trainer may change its array.

@@ -24,6 +24,9 @@ class Trainer(Protocol):
     Work that needs much memory and no weights can go into `prepare_train_call(step_count, seed)`
     and `prepare_error_ratio()`. If they exist, they are called before the weights are allocated.
     With the second, both ratios get the same array, which they must not change.
+
+    If `ignores_seeded_shells` is true, outer shells with the weights of a seeded version 0 do not
+    affect the output, and the ratios get the slice without them.
     """
 
     def train(

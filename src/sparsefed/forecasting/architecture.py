@@ -178,6 +178,14 @@ def get_head_name(layer: int, shell: int) -> str:
     return f"layer{layer}.shell{shell}.head"
 
 
+def has_zero_outer_heads(manifest: Manifest) -> bool:
+    """Return whether the outer shells of a seeded version 0 add nothing to the output."""
+    blocks = itertools.product(range(len(KERNEL_SIZES)), range(1, len(WIDTHS)))
+    names = set(itertools.starmap(get_head_name, blocks))
+    heads = (tensor for tensor in manifest.tensors if tensor.name in names)
+    return not any(head.initial_scale or head.initial_value for head in heads)
+
+
 def compute_kernel_gain(layer: int, output_count: int, multipliers: Multipliers) -> float:
     """Return the constant factor on a kernel.
 

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from sparsefed.forecasting.architecture import ForecasterConfig
+from sparsefed.forecasting.architecture import ForecasterConfig, has_zero_outer_heads
 from sparsefed.forecasting.candidates import CandidateInputs
 from sparsefed.forecasting.features import HISTORY_ROW_COUNT, Floats
 from sparsefed.forecasting.fitted_history import FittedHistory
@@ -16,6 +16,7 @@ from sparsefed.forecasting.series import MINIMUM_TRAINING_ROW_COUNT, list_fitted
 from sparsefed.forecasting.streamed_tensors import stream_tensors
 from sparsefed.forecasting.surge.shared_network import SurgeBatch, SurgeNetwork, draw_surge_batches
 from sparsefed.forecasting.training import TrainingStep, draw_steps, train_slice
+from sparsefed.model.fixed_point import SCALE
 from sparsefed.model.layout import unflatten_slice
 from sparsefed.model.manifest import Manifest
 from sparsefed.model.weights import WeightStream
@@ -54,6 +55,7 @@ class Forecaster:
         row_limit: int = HISTORY_ROW_COUNT,
     ) -> None:
         self.row_limit = row_limit
+        self.ignores_seeded_shells = has_zero_outer_heads(manifest)
         self._manifest = manifest
         self._config = ForecasterConfig.from_manifest(manifest)
         self.history = FittedHistory(self._config, get_telemetry)
@@ -119,6 +121,8 @@ class Forecaster:
         steps, surge_batches, correction = self._batches
         self._batches = self._last_norms = None
         network = self._create_network(weights, shell_count)
+        # All omitted changes of a weight sum to less than the rounding of its fixed-point change.
+        network.step_tolerance = 0.5 / SCALE / max(step_count, 1)
         rate = learning_rate * self._config.design.rate_factor
         correction_gradients = correction.compute_gradients(network) if correction else []
         surge = self.create_surge_network((weights, shell_count))

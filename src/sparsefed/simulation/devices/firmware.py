@@ -144,6 +144,7 @@ class TimedTrainer:
         self._defect = defect
         if isinstance(trainer, Forecaster):  # The agent then builds the weights once for a report.
             self.prepare_error_ratio = trainer.prepare_error_ratio
+            self.ignores_seeded_shells = trainer.ignores_seeded_shells
 
     def train(
         self,
