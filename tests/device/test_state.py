@@ -69,6 +69,19 @@ def create_part(shell, version):
     )
 
 
+@pytest.mark.parametrize("from_version", [0, 1])
+def test_empty_difference_applies_to_the_version_that_it_names(from_version):
+    agent, (part, data, lattice) = create_agent(), create_part(0, 1)
+    agent.head.receive_part(part, data)
+    expected = lattice * from_version
+    agent.head.receive_part(
+        Part(0, from_version, 2, 0, 0, 0, compute_shell_checksum(expected)), b""
+    )
+    for head in (agent.head, reboot(agent).head):
+        assert head.published_version == 2
+        np.testing.assert_array_equal(head.get_lattice(), expected)
+
+
 def test_verdict_does_not_rewrite_the_residual():
     agent = create_agent()
     train(agent)

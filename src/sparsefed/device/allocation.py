@@ -2,6 +2,7 @@
 
 import ctypes
 import mmap
+from contextlib import suppress
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,6 +10,7 @@ from numpy.typing import NDArray
 # glibc serves up to 32 MiB from its heap. Small objects then split a freed array's range, and the
 # next array extends the heap, which added 3 MB to the smallest tier's peak.
 _MAPPED_BYTES = range(4 << 20, 32 << 20)
+_MADV_POPULATE_WRITE = 23  # From Linux 5.14 on. Unlike MAP_POPULATE, it can follow other advice.
 C_LIBRARY = ctypes.CDLL(None)
 
 _trims_heap = False
@@ -27,8 +29,12 @@ def allocate_weights(size: int) -> NDArray[np.float32]:
         trim_agent_heap()
     if byte_count not in _MAPPED_BYTES:
         return np.zeros(size, np.float32)
-    flags = mmap.MAP_PRIVATE | mmap.MAP_POPULATE
-    return np.frombuffer(mmap.mmap(-1, byte_count, flags), np.float32)
+    mapping = mmap.mmap(-1, byte_count, mmap.MAP_PRIVATE)
+    # Both only save page faults, and not every kernel has them.
+    for advice in (mmap.MADV_HUGEPAGE, _MADV_POPULATE_WRITE):
+        with suppress(OSError):
+            mapping.madvise(advice)
+    return np.frombuffer(mapping, np.float32)
 
 
 def trim_agent_heap() -> None:

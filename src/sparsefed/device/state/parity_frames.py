@@ -16,8 +16,8 @@ BLOCK_BYTES = 4_096
 
 _CHECKSUM = struct.Struct("<I")
 _LOCATION = struct.Struct("<II")
-_HEADER_BYTES = _CHECKSUM.size + _LOCATION.size
-_BODY_BYTES = BLOCK_BYTES - _HEADER_BYTES
+_HEADER = struct.Struct("<III")
+_BODY_BYTES = BLOCK_BYTES - _HEADER.size
 _PARITY_COUNT = 2
 
 
@@ -49,37 +49,44 @@ def read_frames(file: BinaryIO, offset: int) -> Iterator[Frame]:
         file.seek(offset)
         if not (block := file.read(BLOCK_BYTES)):
             return
-        if not _is_valid(block):
+        if (location := _read_location(block)) is None:
             yield Frame(offset, None, is_intact=False)
             offset += BLOCK_BYTES
             continue
-        size, index = _LOCATION.unpack_from(block, _CHECKSUM.size)
+        size, index = location
         start = offset - index * BLOCK_BYTES
         yield _read_frame(file, max(start, 0), size)
         offset = start + (_count_data_blocks(size) + _PARITY_COUNT) * BLOCK_BYTES
 
 
 def _read_frame(file: BinaryIO, offset: int, size: int) -> Frame:
-    bodies = np.zeros((_count_data_blocks(size) + _PARITY_COUNT, _BODY_BYTES), np.uint8)
-    damaged_indices = []
+    block_count = _count_data_blocks(size) + _PARITY_COUNT
     file.seek(offset)
-    for index, body in enumerate(bodies):
-        block = file.read(BLOCK_BYTES)
-        if _is_valid(block) and _LOCATION.unpack_from(block, _CHECKSUM.size) == (size, index):
-            body[:] = np.frombuffer(block, np.uint8, offset=_HEADER_BYTES)
-        else:
-            damaged_indices.append(index)
+    data = memoryview(file.read(block_count * BLOCK_BYTES))
+    blocks = [data[index * BLOCK_BYTES :][:BLOCK_BYTES] for index in range(block_count)]
+    bodies = [block[_HEADER.size :] for block in blocks]
+    damaged_indices = [
+        index for index, block in enumerate(blocks) if _read_location(block) != (size, index)
+    ]
     groups = [index % _PARITY_COUNT for index in damaged_indices]
     for index, group in zip(damaged_indices, groups, strict=True):
         if groups.count(group) > 1:
             return Frame(offset, None, is_intact=False)
-        bodies[index] = np.bitwise_xor.reduce(bodies[group::_PARITY_COUNT])
-    return Frame(offset, bodies.reshape(-1)[:size].tobytes(), is_intact=not damaged_indices)
+        bodies[index], parity = memoryview(bytes(_BODY_BYTES)), np.zeros(_BODY_BYTES, np.uint8)
+        for body in bodies[group::_PARITY_COUNT]:
+            parity ^= np.frombuffer(body, np.uint8)
+        bodies[index] = parity.data
+    full_count, remainder = divmod(size, _BODY_BYTES)
+    content = b"".join([*bodies[:full_count], bodies[full_count][:remainder]])
+    return Frame(offset, content, is_intact=not damaged_indices)
 
 
-def _is_valid(block: bytes) -> bool:
-    checksum = _CHECKSUM.pack(zlib.crc32(block[_CHECKSUM.size :]))
-    return len(block) == BLOCK_BYTES and block.startswith(checksum)
+def _read_location(block: bytes | memoryview) -> tuple[int, int] | None:
+    """Return the frame's data size and the block's index, or None if the block is damaged."""
+    if len(block) != BLOCK_BYTES:
+        return None
+    checksum, size, index = _HEADER.unpack_from(block)
+    return (size, index) if checksum == zlib.crc32(block[_CHECKSUM.size :]) else None
 
 
 def _count_data_blocks(size: int) -> int:

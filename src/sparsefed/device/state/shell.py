@@ -173,8 +173,11 @@ class Shell:
         return to_version > self.version and from_version in (0, self.version)
 
     def _apply_difference(self, part: Part, difference: bytes) -> None:
-        lattice = self.lattice.copy() if part.from_version else np.zeros_like(self.lattice)
-        add_payload(lattice, difference)
+        lattice = self.lattice
+        # Most versions leave the outer shells as they are, which needs no copy.
+        if difference or (not part.from_version and lattice.any()):
+            lattice = lattice.copy() if part.from_version else np.zeros_like(lattice)
+            add_payload(lattice, difference)
         if (checksum := compute_shell_checksum(lattice)) != part.checksum:
             raise DecodeError(f"the shell's checksum is {checksum}, not {part.checksum}")
         if part.to_version < part.from_version:
