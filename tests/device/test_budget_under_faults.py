@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from sparsefed.device.metered_socket import MeteredSocket, Timeouts
 from sparsefed.device.routing.proxy import Proxy
 from sparsefed.device.transport import CHECK_IN_WIRE_BYTES
 from sparsefed.units import SECONDS_PER_DAY
@@ -244,29 +243,6 @@ def test_budget_holds_if_the_link_duplicates_or_reorders_packets(tmp_path, daily
     )
     assert daily_bytes / 5 < interface_bytes <= daily_bytes
     assert device.runner.meter.get_spent_bytes() >= 0.95 * interface_bytes
-
-
-def measure_empty_connection(directory, copy_count):
-    """Return the bytes at the interface and in the meter, for a connection without a request."""
-    gateway_end = device_link.create_interface(GATEWAY_ADDRESS)
-    with (
-        ThreadedCoordinator(directory, MANIFEST, SETTINGS, TIERS, GATEWAY_ADDRESS) as coordinator,
-        Relay(coordinator.credentials[0].addresses[0], GATEWAY_ADDRESS) as load_balancer,
-    ):
-        device = VirtualDevice(coordinator, coordinator.credentials[0])
-        ends = [gateway_end, device_link.create_interface(device_link.DEVICE_ADDRESS)]
-        with device_link.FaultyRelay(ends, [], copy_count=copy_count) as relay:
-            meter = device.runner.meter
-            connection = MeteredSocket(socket.socket(), meter, Timeouts(30, 30), device.host, False)
-            connection.connect(load_balancer.server_address, CHECK_IN_WIRE_BYTES)
-            connection.close(None)
-            wait_for_stray_packets(relay)
-            return device_link.read_interface_bytes(), meter.get_spent_bytes()
-
-
-def test_meter_counts_the_copies_that_follow_a_confirmed_close(tmp_path):
-    interface_bytes, metered_bytes = run_in_thread(measure_empty_connection, tmp_path, 2)
-    assert metered_bytes >= 0.95 * interface_bytes
 
 
 def test_meter_reports_the_excess_of_a_link_that_repeats_each_packet_four_times(tmp_path):

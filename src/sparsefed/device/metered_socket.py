@@ -362,7 +362,8 @@ class MeteredSocket:
         if is_confirmed:
             wire_bytes += self._header_bytes
             stray_bytes = self._bound_closing_copy_bytes(counters)
-            if counters.state != _TCP_CLOSE:
+            if counters.state != _TCP_CLOSE:  # The peer's FIN can cross the reset.
+                stray_bytes += _CLOSING_PACKET_COUNT * self._header_bytes
                 stray_bytes += self._estimate_stray_bytes(self._count_in_flight_bytes(counters))
         elif counters.segs_in:
             wire_bytes += _CLOSING_PACKET_COUNT * self._header_bytes
@@ -390,6 +391,9 @@ class MeteredSocket:
             return False
         if not self._can_afford_fin(counters):
             return False
+        if counters.rcv_ooopack:
+            # The peer's FIN can overtake its retransmissions, which no counter would then show.
+            time.sleep(min(_bound_round_trip_seconds(counters), _CONNECT_TIMEOUT_SECONDS))
         self.start_request()
         seconds = min(self._compute_timeout_seconds(counters), _CONNECT_TIMEOUT_SECONDS)
         with suppress(OSError):
@@ -550,10 +554,11 @@ class MeteredSocket:
         queued_bytes = max(self._written_bytes - counters.bytes_sent + counters.bytes_retrans, 0)
         # The kernel counts duplicate segments but not their bytes.
         response_bytes = max(counters.bytes_received - self._response_start, 0)
-        duplicate_bytes = self._count_duplicate_segments(counters) * min(
+        duplicate_count = self._count_duplicate_segments(counters)
+        duplicate_bytes = duplicate_count * min(
             segment_bytes, max(self._largest_response_bytes, response_bytes) or segment_bytes
         )
-        sack_count = counters.rcv_ooopack
+        sack_count = counters.rcv_ooopack + duplicate_count
         if counters.bytes_retrans:
             sack_count += counters.segs_in - counters.data_segs_in
         return (
@@ -567,7 +572,9 @@ class MeteredSocket:
         )
 
     def _count_duplicate_segments(self, counters: _Counters) -> int:
-        response_bytes = max(counters.bytes_received - self._response_start, 0)
+        # The kernel counts a FIN as a received byte.
+        fin_bytes = int(counters.state in (_TCP_CLOSE, _TCP_CLOSE_WAIT, _TCP_LAST_ACK))
+        response_bytes = max(counters.bytes_received - fin_bytes - self._response_start, 0)
         count = counters.data_segs_in - self._earlier_segment_count
         return max(count - _count_segments(response_bytes, self._get_segment_bytes(counters)), 0)
 
