@@ -19,6 +19,7 @@ from sparsefed.benchmark.contacts import encode_contacts, summarize_contacts
 from sparsefed.benchmark.fleet import ReplayFleet
 from sparsefed.benchmark.load import LoadGenerator
 from sparsefed.benchmark.resources import ResourceMonitor
+from sparsefed.budget.costs import CONTACT_OVERHEAD_BYTES
 from sparsefed.compression.codec import encode_dense
 from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.errors import InputError
@@ -33,6 +34,8 @@ COHORT_MARGIN = 4 * len(TIERS)
 and has up to three partial blocks, each of which can lack its turn."""
 # Contacts happen in the clock's last window of a round, but while a device may still start.
 _CONTACT_LEAD_SECONDS = 600
+# The turn, and the downloads that the planner books every 4 to 5 hours.
+_DAILY_CONTACT_COUNT = 7
 
 
 @dataclass(frozen=True)
@@ -107,12 +110,14 @@ class RoundBenchmark:
         if options.shard_index == 0:
             cohort_size = min(options.update_count + COHORT_MARGIN, options.device_count)
             hour_count = SECONDS_PER_DAY / SECONDS_PER_HOUR * cohort_size / options.device_count
-            # In a small budget, the room for retransmissions would displace the widest shell.
-            slack_bytes = compute_download_slack_bytes(status.plan.daily_bytes, is_gateway=False)
+            # In a small budget, the costs that do not follow the model's size would displace the
+            # widest shell: retransmissions, and what the gateway reserves for later contacts.
+            fixed_bytes = compute_download_slack_bytes(status.plan.daily_bytes, is_gateway=False)
+            fixed_bytes += _DAILY_CONTACT_COUNT * CONTACT_OVERHEAD_BYTES
             fleet.client.update_settings(
                 recipe=replace(recipe, maximum_daily_contacts=1),
                 # In every round, a device downloads all versions again.
-                daily_bytes=(status.plan.daily_bytes + slack_bytes) * options.round_count,
+                daily_bytes=(status.plan.daily_bytes + fixed_bytes) * options.round_count,
                 round_seconds=max(math.ceil(hour_count), 2) * SECONDS_PER_HOUR,
                 cohort_size=cohort_size,
                 quorum=options.update_count,
