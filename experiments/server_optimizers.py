@@ -10,25 +10,25 @@ import sys
 
 import numpy as np
 
-from sparsefed.aggregation import curvature, optimizer, publication
+from sparsefed.aggregation import curvature, metric, optimizer
+from sparsefed.aggregation.regions import Region, list_regions
 from tools.learning import sweep
 
 
 def add_head_block() -> None:
     """Precondition the heads too, as one row."""
-    generate_kernel_indices = curvature._generate_block_indices
 
-    def generate_block_indices(manifest):
-        yield from generate_kernel_indices(manifest)
+    def list_all_regions(manifest):
         heads = [span for span in manifest.spans if span.shell == 0 and len(span.tensor.shape) == 1]
-        yield np.concatenate([np.arange(span.start, span.stop) for span in heads])[None]
+        columns = range(sum(span.stop - span.start for span in heads))
+        return [*list_regions(manifest), Region(heads, 1, range(1), columns, 1)]
 
-    curvature._generate_block_indices = generate_block_indices
+    curvature.list_regions = list_all_regions
 
 
 def strengthen_metric() -> None:
     """Choose the moves in the metric of the step itself."""
-    publication.METRIC_POWER = 0.5
+    metric.METRIC_POWER = 0.5
 
 
 def normalize_each_kernel() -> None:

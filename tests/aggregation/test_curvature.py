@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
+from sparsefed.aggregation import curvature
 from sparsefed.aggregation.optimizer import apply_sums, create_state
 from sparsefed.aggregation.publication import select_moves
 from sparsefed.budget.planner import create_plan
@@ -47,12 +48,23 @@ def test_step_does_not_depend_on_the_choice_of_eigenvectors(monkeypatch):
     train_regression(state, 100_000, [3])
     decompose, generator = np.linalg.eigh, np.random.default_rng(1)
 
-    def decompose_in_another_basis(matrix):
-        rotation = np.linalg.qr(generator.normal(size=matrix.shape))[0]
-        values, vectors = decompose(rotation.T @ matrix @ rotation)
-        return np.float32(values[::-1]), np.float32(rotation @ vectors[:, ::-1])
+    def decompose_in_another_basis(matrices):
+        rotation = np.linalg.qr(generator.normal(size=matrices.shape))[0]
+        values, vectors = decompose(rotation.mT @ matrices @ rotation)
+        return np.float32(values[..., ::-1]), np.float32(rotation @ vectors[..., ::-1])
 
     monkeypatch.setattr(np.linalg, "eigh", decompose_in_another_basis)
+    train_regression(restored, 100_000, [3])
+    np.testing.assert_allclose(restored.master, state.master, atol=1e-3)
+
+
+def test_kernel_takes_the_same_step_as_lapack(monkeypatch):
+    state, restored = create_state(MANIFEST), create_state(MANIFEST)
+    train_regression(state, 100_000, range(3))
+    restore_state(restored, encode_state(state))
+    train_regression(state, 100_000, [3])
+    monkeypatch.setattr(curvature, "KERNEL_ELEMENT_COUNT", 0)
+    monkeypatch.setattr(np.linalg, "eigh", lambda _: pytest.fail("the kernel was not used"))
     train_regression(restored, 100_000, [3])
     np.testing.assert_allclose(restored.master, state.master, atol=1e-3)
 

@@ -21,7 +21,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from sparsefed.aggregation import curvature, optimizer, publication
+from sparsefed.aggregation import curvature, metric, optimizer, publication
 from sparsefed.budget import pace
 from sparsefed.budget.recipe import PRESETS, Recipe
 from sparsefed.budget.regularization import compute_input_noise
@@ -94,6 +94,7 @@ MODULES = (
     shared_network,
     pace,
     curvature,
+    metric,
     optimizer,
     publication,
     change,

@@ -4,86 +4,81 @@ The optimizer and the choice of moves use only continuous functions of the facto
 therefore do not depend on which eigenvectors a processor or a LAPACK returns, and none is stored.
 """
 
-import math
-from collections.abc import Iterator
+from collections.abc import Callable
+from itertools import accumulate
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from sparsefed.aggregation.regions import Region, list_regions
 from sparsefed.model.manifest import Manifest
 from sparsefed.process.threads import process_parts
 
 Floats = NDArray[np.float32]
 
-# These two bound the time of a step. A block's eigendecomposition is cubic in its length.
-BLOCK_LENGTH = 128
-_MAXIMUM_FACTOR_ELEMENT_COUNT = 1 << 22
 FACTOR_DECAY = 0.95
 # Of the mean eigenvalue. Below it, rounding errors would decide the result.
 _MINIMUM_EIGENVALUE = 1e-4
+# Fewer elements of all factors do not repay the 2 s of compiling the kernel.
+KERNEL_ELEMENT_COUNT = 1 << 20
 
 
 class Spectrum(NamedTuple):
-    """The eigendecomposition of a factor, scaled to a mean eigenvalue of about 1."""
+    """The eigendecompositions of factors, each scaled to a mean eigenvalue of about 1."""
 
     values: Floats
     vectors: Floats
 
 
-class Block(NamedTuple):
-    """The flat indices of a part of a kernel as `[output, input]`, and each axis's spectrum."""
+class Curvature(NamedTuple):
+    """The spectra of both axes of a region's blocks."""
 
-    indices: NDArray[np.intp]
+    region: Region
     left: Spectrum
     right: Spectrum
 
 
 def count_factor_elements(manifest: Manifest) -> int:
-    return sum(size**2 for indices in _generate_block_indices(manifest) for size in indices.shape)
+    return sum(map(_count_region_elements, list_regions(manifest)))
 
 
-def update_factors(manifest: Manifest, factors: Floats, means: Floats) -> list[Block]:
+def compile_decomposition(manifest: Manifest) -> None:
+    """Compile the kernel if the model needs it, so that the process's first step is not slow."""
+    _select_decomposition(manifest)(np.ones((1, 1, 1), np.float32))
+
+
+def update_factors(manifest: Manifest, factors: Floats, means: Floats) -> list[Curvature]:
     """Add the mean update `means` to the flat array `factors`, and decompose them."""
+    decompose = _select_decomposition(manifest)
 
-    def update_block(part: tuple[NDArray[np.intp], Floats, Floats]) -> Block:
-        indices, left, right = np.ascontiguousarray(part[0]), *part[1:]
-        matrix = means[indices]
-        return Block(indices, _update_factor(left, matrix), _update_factor(right, matrix.T))
+    def update_axis(elements: Floats, blocks: Floats) -> Spectrum:
+        matrices = elements.reshape(*blocks.shape[:2], -1)
+        # The constant keeps a factor out of the subnormal range, where arithmetic is slow.
+        matrices += (1 - FACTOR_DECAY) * (blocks @ blocks.mT - matrices) + 1e-30
+        values, vectors = decompose(matrices / matrices.diagonal(0, 1, 2).mean(1)[:, None, None])
+        return Spectrum(values.clip(0) + np.float32(_MINIMUM_EIGENVALUE), vectors)
 
-    parts = []
-    for indices in _generate_block_indices(manifest):
-        left, right, factors = np.split(factors, np.cumsum(np.square(indices.shape)))
-        parts.append((indices, left, right))
-    return process_parts(update_block, parts)
+    def update_region(part: tuple[Region, Floats]) -> Curvature:
+        region, elements = part
+        left, right = np.hsplit(elements.reshape(region.block_count, -1), [len(region.rows) ** 2])
+        blocks = region.read_blocks(means)
+        return Curvature(region, update_axis(left, blocks), update_axis(right, blocks.mT))
 
-
-def _update_factor(elements: Floats, matrix: Floats) -> Spectrum:
-    factor = elements.reshape(len(matrix), -1)
-    # The constant keeps the factor out of the subnormal range, where arithmetic is slow.
-    factor += (1 - FACTOR_DECAY) * (matrix @ matrix.T - factor) + 1e-30
-    values, vectors = np.linalg.eigh(factor / factor.diagonal().mean())
-    return Spectrum(np.maximum(values, 0) + _MINIMUM_EIGENVALUE, vectors)
+    regions = list_regions(manifest)
+    elements = np.split(factors, list(accumulate(map(_count_region_elements, regions))))
+    return process_parts(update_region, list(zip(regions, elements, strict=False)))
 
 
-def _generate_block_indices(manifest: Manifest) -> Iterator[NDArray[np.intp]]:
-    """Join the kernels that share a layer's name and outputs, and split each result into blocks.
+def _count_region_elements(region: Region) -> int:
+    block_count, row_count, column_count = region.shape
+    return block_count * (row_count**2 + column_count**2)
 
-    A kernel whose factors would exceed the limit on their elements has no blocks.
-    """
-    remaining_count = _MAXIMUM_FACTOR_ELEMENT_COUNT
-    layers: dict[tuple[str, int], list[NDArray[np.intp]]] = {}
-    for span in manifest.spans:
-        name, shape = span.tensor.name, span.tensor.get_shape(manifest.widths[0])
-        if span.shell > 0 or len(shape) < 2:
-            continue
-        size = span.stop - span.start
-        aspect_ratio = min(shape[0], BLOCK_LENGTH) / min(size // shape[0], BLOCK_LENGTH)
-        if (element_count := round(size * (aspect_ratio + 1 / aspect_ratio))) <= remaining_count:
-            remaining_count -= element_count
-            indices = np.arange(span.start, span.stop).reshape(shape[0], -1)
-            layers.setdefault((name.rpartition(".")[0] or name, shape[0]), []).append(indices)
-    for kernel in map(np.hstack, layers.values()):
-        row_count, column_count = (math.ceil(size / BLOCK_LENGTH) for size in kernel.shape)
-        for rows in np.array_split(kernel, row_count):
-            yield from np.array_split(rows, column_count, axis=1)
+
+def _select_decomposition(manifest: Manifest) -> Callable[[Floats], tuple[Floats, Floats]]:
+    """It depends only on the model, so the leader and its standby round alike."""
+    if count_factor_elements(manifest) < KERNEL_ELEMENT_COUNT:
+        return np.linalg.eigh
+    from sparsefed.aggregation.eigen_kernel import decompose_factors
+
+    return decompose_factors

@@ -9,7 +9,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.aggregation.curvature import Block, count_factor_elements, update_factors
+from sparsefed.aggregation.curvature import Curvature, Floats, count_factor_elements, update_factors
+from sparsefed.aggregation.regions import list_plain_spans
 from sparsefed.budget.recipe import Recipe, ServerOptimizer
 from sparsefed.budget.regularization import is_tuned_forecaster
 from sparsefed.compression.change import CHANGE_NORM_LIMIT
@@ -57,7 +58,7 @@ class ModelState:
     first_moment: NDArray[np.float32]
     """Of shell 0. Only the Kronecker optimizer uses this and the next two."""
     curvature_factors: NDArray[np.float32]
-    blocks: list[Block] = field(default_factory=list)
+    blocks: list[Curvature] = field(default_factory=list)
     """The decomposition of `curvature_factors` in the last step. It is not stored."""
 
     def get_arrays(self) -> dict[str, NDArray[Any]]:
@@ -105,13 +106,13 @@ def apply_sums(
         rate = weight * compute_rate(recipe, version, update_count)
         mean_factor = weight * 2.0**-FRACTION_BITS / max(update_count, _MINIMUM_DIVISOR)
         if recipe.server_optimizer == ServerOptimizer.KRONECKER and shell == 0:
-            means = sums[: manifest.shell_bounds[1]].astype(np.float32) * mean_factor
+            means = _convert_sums(sums[: manifest.shell_bounds[1]], mean_factor)
             _apply_kronecker_step(state, manifest, recipe, means, rate)
         elif recipe.server_optimizer != ServerOptimizer.SGD:
             _apply_rms_step(state, manifest, recipe, shell, sums, mean_factor, rate)
         else:
             for chunk, lattice_step in _iterate_chunks(manifest, shell):
-                steps = sums[chunk].astype(np.float32) * (rate * mean_factor / lattice_step)
+                steps = _convert_sums(sums[chunk], rate * mean_factor / lattice_step)
                 _move_master(state.master[chunk], steps, manifest.index_limit)
 
     process_shells(apply_shell, manifest)
@@ -143,16 +144,26 @@ def _compute_version_weight(sums: NDArray[np.signedinteger[Any]], update_count: 
     quarantined.
     """
     healthy_norm = CHANGE_NORM_LIMIT * math.hypot(_COMMON_SHARE * update_count, update_count**0.5)
-    norm = float(np.linalg.norm(sums.astype(np.float32) * 2.0**-FRACTION_BITS))
+    norm = float(np.linalg.norm(_convert_sums(sums, 2.0**-FRACTION_BITS)))
     return max((healthy_norm / norm) ** 2, _MINIMUM_VERSION_WEIGHT) if norm > healthy_norm else 1.0
+
+
+def _convert_sums(sums: NDArray[np.signedinteger[Any]], factor: float) -> NDArray[np.float32]:
+    product: NDArray[np.float32] = np.multiply(sums, factor, dtype=np.float32)
+    return product
+
+
+def _split_range(start: int, stop: int) -> list[slice]:
+    starts = range(start, stop, _CHUNK_SIZE)
+    return [slice(first, min(first + _CHUNK_SIZE, stop)) for first in starts]
 
 
 def _iterate_chunks(manifest: Manifest, shell: int) -> Iterator[tuple[slice, float]]:
     """Yield the parts of a shell's flat range, each with its tensor's lattice step."""
     for span in manifest.spans:
         if span.shell == shell:
-            for start in range(span.start, span.stop, _CHUNK_SIZE):
-                yield slice(start, min(start + _CHUNK_SIZE, span.stop)), span.tensor.lattice_step
+            for chunk in _split_range(span.start, span.stop):
+                yield chunk, span.tensor.lattice_step
 
 
 def _apply_rms_step(
@@ -167,7 +178,7 @@ def _apply_rms_step(
     chunks = [chunk for chunk, _ in _iterate_chunks(manifest, shell)]
     root_sum = 0.0
     for chunk in chunks:
-        means = sums[chunk].astype(np.float32) * mean_factor
+        means = _convert_sums(sums[chunk], mean_factor)
         moment = state.second_moment[chunk]
         moment *= recipe.second_moment_decay
         # The constant keeps the moment of an index that is never sent out of the subnormal range,
@@ -179,7 +190,7 @@ def _apply_rms_step(
     shrinkage = (recipe.weight_decay or 0) * rate / recipe.server_rate
     damping = recipe.damping * root_sum / (chunks[-1].stop - chunks[0].start)
     for chunk in chunks:
-        steps = sums[chunk].astype(np.float32) * (rate * mean_factor * bias_correction)
+        steps = _convert_sums(sums[chunk], rate * mean_factor * bias_correction)
         steps /= np.sqrt(state.second_moment[chunk]) + damping
         steps -= shrinkage * state.master[chunk]
         _move_master(state.master[chunk], steps, manifest.index_limit)
@@ -191,41 +202,58 @@ def _apply_kronecker_step(
     """Take shell 0's RMS step, with Nesterov momentum, in the eigenbasis of each block.
 
     The plain RMS step moves correlated weights together, and so overshoots in their common
-    direction. journal/server-optimizer.md has the measurements.
+    direction. journal/server-optimizer.md has the measurements. This overwrites `means`.
     """
-    shell = slice(len(means))
-    deviations = means - CENTERING * state.first_moment
-    state.first_moment[:] += (1 - MOMENTUM) * (means - state.first_moment)
-    state.first_moment[np.abs(state.first_moment) < 1e-20] = 0  # Subnormal numbers are slow.
-    steps = MOMENTUM * state.first_moment + (1 - MOMENTUM) * means
-    moment = state.second_moment[shell]
+    steps, deviations, chunks = means, np.empty_like(means), _split_range(0, len(means))
     decay = max(recipe.second_moment_decay, _MINIMUM_KRONECKER_DECAY)
-    moment += (1 - decay) * (np.square(deviations) - moment) + 1e-30
+    for chunk in chunks:
+        first_moment, moment = state.first_moment[chunk], state.second_moment[chunk]
+        np.subtract(means[chunk], CENTERING * first_moment, out=deviations[chunk])
+        first_moment += (1 - MOMENTUM) * (means[chunk] - first_moment)
+        first_moment *= np.abs(first_moment) >= 1e-20  # Subnormal numbers are slow.
+        np.add(MOMENTUM * first_moment, (1 - MOMENTUM) * means[chunk], out=steps[chunk])
+        moment += (1 - decay) * (np.square(deviations[chunk]) - moment) + 1e-30
     state.step_counts[0] += 1
-    roots = np.sqrt(moment / (1 - decay ** int(state.step_counts[0])))
+    bias_correction = math.sqrt(1 - decay ** int(state.step_counts[0]))
     state.blocks.extend(update_factors(manifest, state.curvature_factors, deviations))
-    group_means = np.empty_like(roots)
-    for chunk, _ in _iterate_chunks(manifest, 0):
-        group_means[chunk] = roots[chunk].mean()
+    _precondition_steps(state, manifest, recipe.damping, steps, rate * bias_correction)
+    for chunk in chunks:
+        master, rate_share = state.master[chunk], rate / recipe.server_rate
+        steps[chunk] -= (recipe.weight_decay or 0) * rate_share * master
+        _move_master(master, steps[chunk], manifest.index_limit)
+        master -= GAP_DECAY * rate_share**2 * (master - state.lattice[chunk])
 
-    def rotate_block(block: Block) -> None:
-        indices, left, right = block
-        block_roots = np.sqrt(np.outer(left.values, right.values))
-        block_roots *= np.sqrt(np.square(roots[indices]).mean())
-        roots[indices], group_means[indices] = block_roots, block_roots.mean()
-        steps[indices] = left.vectors.T @ steps[indices] @ right.vectors
 
-    def restore_block(block: Block) -> None:
-        steps[block.indices] = block.left.vectors @ steps[block.indices] @ block.right.vectors.T
+def _precondition_steps(
+    state: ModelState, manifest: Manifest, damping: float, steps: Floats, rate: float
+) -> None:
+    """Multiply `steps` by `rate`, and divide them by the damped roots of their second moments."""
+    spans = list_plain_spans(manifest, [curvature.region for curvature in state.blocks])
+    chunks = [chunk for span in spans for chunk in _split_range(span.start, span.stop)]
+    chunk_roots = [np.sqrt(state.second_moment[chunk]) for chunk in chunks]
+    # A block's roots are the outer product of these.
+    axis_roots = []
+    for region, left, right in state.blocks:
+        scales = region.read_blocks(state.second_moment).mean((1, 2))[:, None]
+        axis_roots.append((np.sqrt(scales) * np.sqrt(left.values), np.sqrt(right.values)))
+    root_sum = sum(float(roots.sum()) for roots in chunk_roots)
+    root_sum += sum(float(rows.sum(1) @ columns.sum(1)) for rows, columns in axis_roots)
+    mean_root = root_sum / len(steps)
 
-    process_parts(rotate_block, state.blocks)
-    damping = recipe.damping * roots.mean() * (group_means / roots.mean()) ** GROUP_DAMPING_POWER
-    steps *= rate / (roots + damping)
-    process_parts(restore_block, state.blocks)
-    master, rate_share = state.master[shell], rate / recipe.server_rate
-    steps -= (recipe.weight_decay or 0) * rate_share * master
-    _move_master(master, steps, manifest.index_limit)
-    master -= GAP_DECAY * rate_share**2 * (master - state.lattice[shell])
+    def compute_damping(group_means: Any) -> Any:
+        return damping * mean_root * (group_means / mean_root) ** GROUP_DAMPING_POWER
+
+    def divide_region(index: int) -> None:
+        (region, left, right), (rows, columns) = state.blocks[index], axis_roots[index]
+        divisors = rows[:, :, None] * columns[:, None]
+        divisors += compute_damping(rows.mean(1) * columns.mean(1))[:, None, None]
+        blocks = left.vectors.mT @ region.read_blocks(steps) @ right.vectors
+        blocks *= np.divide(rate, divisors, out=divisors)
+        region.write_blocks(steps, left.vectors @ blocks @ right.vectors.mT)
+
+    for chunk, roots in zip(chunks, chunk_roots, strict=True):
+        steps[chunk] *= rate / (roots + compute_damping(roots.mean()))
+    process_parts(divide_region, range(len(state.blocks)))
 
 
 def _move_master(master: NDArray[np.float32], steps: NDArray[np.float32], limit: int) -> None:

@@ -5,28 +5,21 @@ size.
 """
 
 import math
-from itertools import accumulate
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.aggregation.curvature import Block, Spectrum
+from sparsefed.aggregation.metric import Metric
 from sparsefed.aggregation.optimizer import ModelState, process_shells
 from sparsefed.budget.plan import Plan
 from sparsefed.budget.recipe import Downlink
 from sparsefed.compression.codec import encode_dense, encode_sparse
 from sparsefed.compression.top_k import select_top_k
 from sparsefed.model.manifest import Manifest
-from sparsefed.process.threads import process_parts
 
-# The factors are noisy estimates, so the metric is only a weak power of them.
-METRIC_POWER = 0.18
-METRIC_DAMPING = 0.35
 PASS_COUNT = 8
-_CHUNK_SIZE = 1 << 17
-
-_Part = tuple[slice, NDArray[np.float32], NDArray[np.float32]]
+_CHUNK_SIZE = 1 << 16
 
 
 def select_moves(state: ModelState, manifest: Manifest, plan: Plan, version: int) -> list[bytes]:
@@ -36,18 +29,17 @@ def select_moves(state: ModelState, manifest: Manifest, plan: Plan, version: int
         if (move_limit := plan.compute_move_limit(shell, version)) == 0:
             return b""
         part, dead_zone = slice(*manifest.shell_bounds[shell : shell + 2]), plan.recipe.dead_zone
-        lattice, limit = state.lattice[part], manifest.index_limit
-        gaps = np.subtract(state.master[part], lattice, dtype=np.float32)
+        master, lattice, limit = state.master[part], state.lattice[part], manifest.index_limit
         match plan.recipe.downlink:
             case Downlink.LATTICE if shell == 0 and state.blocks:
-                return encode_dense(
-                    _select_weighted_moves(state, gaps, move_limit, dead_zone, limit)
-                )
+                return encode_dense(_select_weighted_moves(state, manifest, move_limit, dead_zone))
             case Downlink.LATTICE:
-                return _encode_unit_moves(gaps, move_limit, dead_zone)
+                return _encode_unit_moves(master, lattice, move_limit, dead_zone)
             case Downlink.TERNARY:
+                gaps = _compute_gaps(master, lattice)
                 return _encode_ternary(gaps, lattice, move_limit, manifest, shell)
             case Downlink.EXACT:
+                gaps = _compute_gaps(master, lattice)
                 # Above 2**24, float32 can round an index beyond the limit.
                 indices = np.clip(lattice + np.rint(gaps).astype(np.int64), -limit, limit)
                 return encode_dense((indices - lattice).astype(np.int32))
@@ -55,31 +47,46 @@ def select_moves(state: ModelState, manifest: Manifest, plan: Plan, version: int
     return process_shells(select_shell_moves, manifest)
 
 
-def _encode_unit_moves(gaps: NDArray[np.float32], move_limit: int, dead_zone: float) -> bytes:
+def _compute_gaps(master: NDArray[np.float32], lattice: NDArray[Any]) -> NDArray[np.float32]:
+    gaps: NDArray[np.float32] = np.subtract(master, lattice, dtype=np.float32)
+    return gaps
+
+
+def _encode_unit_moves(
+    master: NDArray[np.float32], lattice: NDArray[Any], move_limit: int, dead_zone: float
+) -> bytes:
     """Move the indices that are furthest from their master weight by one step.
 
     The dead zone keeps an index from oscillating around a master weight between two steps.
     """
-    indices = select_top_k(gaps, move_limit)
-    indices = indices[np.abs(gaps[indices]) > dead_zone]
-    return encode_sparse(indices, np.sign(gaps[indices]).astype(np.int8))
+
+    def find_candidates(start: int) -> NDArray[np.int64]:
+        part = slice(start, start + _CHUNK_SIZE)
+        gaps = _compute_gaps(master[part], lattice[part])
+        indices = np.flatnonzero(np.abs(gaps, out=gaps) > dead_zone)
+        if len(indices) > move_limit:
+            indices = select_top_k(gaps, move_limit)
+        return indices + start
+
+    indices = np.concatenate(list(map(find_candidates, range(0, len(master), _CHUNK_SIZE))))
+    gaps = _compute_gaps(master[indices], lattice[indices])
+    selected = select_top_k(gaps, move_limit)
+    return encode_sparse(indices[selected], np.sign(gaps[selected]).astype(np.int8))
 
 
 def _select_weighted_moves(
-    state: ModelState,
-    gaps: NDArray[np.float32],
-    move_limit: int,
-    dead_zone: float,
-    index_limit: int,
+    state: ModelState, manifest: Manifest, move_limit: int, dead_zone: float
 ) -> NDArray[np.int8]:
-    """Return unit moves that greedily lower `gaps` in the norm that the curvature defines.
+    """Return unit moves that greedily lower the gaps in the norm that the curvature defines.
 
     Each pass makes some of the moves, and the next one compensates for their rounding errors.
     """
-    metric = _Metric(state.blocks, len(gaps))
-    lattice, slopes = state.lattice[metric.order], metric.multiply(gaps[metric.order])
+    metric, index_limit = Metric(state.blocks, manifest), manifest.index_limit
+    lattice = metric.permute(state.lattice)
+    slopes = metric.permute(state.master)
+    slopes = metric.multiply(np.subtract(slopes, lattice, out=slopes, dtype=np.float32))
     clamped = np.flatnonzero(np.abs(lattice) == index_limit)
-    moves, thresholds = np.zeros(len(gaps), np.int8), dead_zone * metric.diagonal
+    moves, thresholds = np.zeros(len(slopes), np.int8), dead_zone * metric.diagonal
     benefits, moved = np.empty_like(slopes), np.empty(0, np.int64)
 
     def compute_benefits(start: int) -> int:
@@ -89,7 +96,7 @@ def _select_weighted_moves(
         return int(np.count_nonzero(benefits[part] > 0))
 
     for remaining_pass_count in range(PASS_COUNT, 0, -1):
-        count = sum(process_parts(compute_benefits, range(0, len(slopes), _CHUNK_SIZE)))
+        count = sum(map(compute_benefits, range(0, len(slopes), _CHUNK_SIZE)))
         for excluded in (moved, clamped[slopes[clamped] * lattice[clamped] >= 0]):
             count -= int(np.count_nonzero(benefits[excluded] > 0))
             benefits[excluded] = 0
@@ -107,62 +114,7 @@ def _select_weighted_moves(
             metric.add_sparse_product(slopes, dropped, moves[dropped])
             moves[dropped] = 0
         moved = np.append(moved, selected[moves[selected] != 0])
-    unpermuted_moves = np.zeros_like(moves)
-    unpermuted_moves[metric.order[moved]] = moves[moved]
-    return unpermuted_moves
-
-
-class _Metric:
-    """A block-diagonal matrix. Its vectors are permuted by `order`, so each block is a range."""
-
-    def __init__(self, blocks: list[Block], size: int) -> None:
-        self.order, self.diagonal = np.empty(size, np.intp), np.ones(size, np.float32)
-        bounds = list(accumulate((block.indices.size for block in blocks), initial=0))
-        is_outside_blocks = np.ones(size, np.bool_)
-
-        def create_part(index: int) -> _Part:
-            block, part = blocks[index], slice(*bounds[index : index + 2])
-            left, right = _compute_metric(block.left), _compute_metric(block.right)
-            self.order[part], is_outside_blocks[block.indices] = block.indices.ravel(), False
-            self.diagonal[part] = np.outer(left.diagonal(), right.diagonal()).ravel()
-            return part, left, right
-
-        self._parts = process_parts(create_part, range(len(blocks)))
-        self.order[bounds[-1] :] = np.flatnonzero(is_outside_blocks)
-
-    def multiply(self, vector: NDArray[np.float32]) -> NDArray[np.float32]:
-        """Replace `vector` with the product."""
-
-        def multiply_part(item: _Part) -> None:
-            part, left, right = item
-            vector[part] = (left @ vector[part].reshape(len(left), -1) @ right).ravel()
-
-        process_parts(multiply_part, self._parts)
-        return vector
-
-    def add_sparse_product(
-        self, target: NDArray[np.float32], indices: NDArray[np.int64], values: NDArray[np.int8]
-    ) -> None:
-        """Add the product with the vector that has `values` at the ascending `indices`."""
-        stop = 0
-        for part, left, right in self._parts:
-            start, stop = stop, int(indices.searchsorted(part.stop))
-            if stop - start > len(left):  # The dense product is then faster.
-                matrix = np.zeros((len(left), len(right)), np.float32)
-                matrix.put(indices[start:stop] - part.start, values[start:stop])
-                target[part] += (left @ matrix @ right).ravel()
-            elif start < stop:
-                rows, columns = np.divmod(indices[start:stop] - part.start, len(right))
-                target[part] += (left[:, rows] * values[start:stop] @ right[columns]).ravel()
-        target[indices[stop:]] += values[stop:]
-
-
-def _compute_metric(spectrum: Spectrum) -> NDArray[np.float32]:
-    """Return a damped power of the factor, with a mean eigenvalue of 1."""
-    values = spectrum.values**METRIC_POWER
-    values = (values / values.mean() + METRIC_DAMPING) / (1 + METRIC_DAMPING)
-    metric: NDArray[np.float32] = spectrum.vectors * values @ spectrum.vectors.T
-    return metric
+    return metric.unpermute(moves)
 
 
 def _encode_ternary(

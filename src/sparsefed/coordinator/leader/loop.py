@@ -7,6 +7,7 @@ from functools import partial
 
 import structlog
 
+from sparsefed.aggregation.curvature import compile_decomposition
 from sparsefed.coordinator.clock.driver import ClockDriver, RoundTime
 from sparsefed.coordinator.devices.log_checkpoints import maintain_checkpoints
 from sparsefed.coordinator.devices.totals.scanner import FleetScanner
@@ -24,6 +25,7 @@ from sparsefed.coordinator.rollouts.leader import advance_rollouts
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.model_contexts import load_context, run_for_added_models
 from sparsefed.coordinator.state.view import ClusterView, read_view
+from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.messages import DEFAULT_MODEL_ID
 from sparsefed.storage.watches import Watch, watch_keys
 
@@ -36,6 +38,11 @@ _RETRY_SECONDS = 0.2
 _TOLERATED_RENEWAL_COUNT = 10
 
 _logger = structlog.get_logger()
+
+
+def _compile_kernels(manifest: Manifest) -> None:
+    compile_merge(manifest)
+    compile_decomposition(manifest)
 
 
 class _ModelRounds:
@@ -81,7 +88,7 @@ class Leader:
 
     async def run(self) -> None:
         """Compete for the lease and lead while holding it, until cancelled."""
-        asyncio.get_running_loop().run_in_executor(None, compile_merge, self._context.manifest)
+        asyncio.get_running_loop().run_in_executor(None, _compile_kernels, self._context.manifest)
         while True:
             try:
                 await self._run_term()
@@ -110,7 +117,7 @@ class Leader:
                 task.cancel()
 
     async def _run_added_model(self, context: CoordinatorContext) -> None:
-        await asyncio.to_thread(compile_merge, context.manifest)
+        await asyncio.to_thread(_compile_kernels, context.manifest)
         if (await read_view(context)).clock.window is None:
             await self._run_rounds(_ModelRounds(context, self.get_scanner(context)))
         else:
