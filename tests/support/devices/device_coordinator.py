@@ -17,6 +17,7 @@ from sparsefed.coordinator.fleet.keys import CLOCK_KEY
 from sparsefed.coordinator.gateway.device_listener import serve_devices
 from sparsefed.coordinator.gateway.handler import Gateway
 from sparsefed.coordinator.leader.publisher import Publisher
+from sparsefed.coordinator.leader.retention import save_checkpoint
 from sparsefed.coordinator.models.epochs import create_epoch
 from sparsefed.coordinator.models.keys import EPOCH_KEY, HEAD_KEY, SEGMENT_PREFIX
 from sparsefed.coordinator.models.records import Head, Segment
@@ -123,6 +124,12 @@ class ThreadedCoordinator:
         self._run(start_log(self._context.metadata, transaction, [chunk]))
         assert self._run(transaction.commit(self._context.metadata))
         self._harness.publisher = Publisher(self._context)
+
+    def save_checkpoint(self):
+        """Spare a later leader the replay of all versions."""
+        version = self.view.head.version
+        model = self._run(self._harness.publisher.follow_version(version))
+        assert self._run(save_checkpoint(self._context, version, model.encode_checkpoint()))
 
     def set_daily_bytes(self, daily_bytes):
         """Change the budget, and keep the sizes that were planned for the old one."""

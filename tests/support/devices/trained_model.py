@@ -46,6 +46,7 @@ def _create_trained_state():
         ThreadedCoordinator(Path(directory), MANIFEST, SETTINGS, TIERS) as coordinator,
     ):
         train_model(coordinator)
+        coordinator.save_checkpoint()
         values, _ = coordinator.copy_metadata()
         blobs = {path.name: path.read_bytes() for path in Path(directory, "blobs").iterdir()}
         return coordinator.time, values, blobs
