@@ -108,6 +108,34 @@ def test_short_burst_that_overflows_a_queue_makes_no_node_slow():
     assert not any(list_anomalies(history + burst))
 
 
+def add_packets(sample, count, packet_rate):
+    return add_traffic(sample._replace(packet_rate=packet_rate), count, sent=1_000 * packet_rate)
+
+
+# A checkpoint's large packets set a peak in bytes that those of devices never reach.
+CHECKPOINT = add_traffic(FAST._replace(packet_rate=8_000), 8, sent=400_000_000)
+
+
+@pytest.mark.parametrize("symptom", [DELAYED, LOSSY])
+def test_burst_of_small_packets_makes_no_node_slow(symptom):
+    history = CHECKPOINT + (add_packets(FAST, 4, 60_000) + add_packets(FAST, 12, 2_000)) * 3
+    burst = add_packets(symptom, 6, 55_000) + add_packets(symptom, 8, 2_000)
+    assert not any(list_anomalies(history + burst))
+
+
+@pytest.mark.parametrize("symptom", [DELAYED, LOSSY])
+@pytest.mark.parametrize(
+    ("history", "packet_rate"),
+    [
+        pytest.param(add_packets(FAST, 80, 60_000), 60_000, id="a steady load"),
+        pytest.param(add_packets(FAST, 4, 60_000) + [FAST] * 80, 30_000, id="below the peak"),
+        pytest.param([FAST] * 80, 9_000, id="a light load"),
+    ],
+)
+def test_link_without_a_burst_of_packets_is_slow_at_once(symptom, history, packet_rate):
+    assert list_anomalies(CHECKPOINT + history + add_packets(symptom, 3, packet_rate))[-1]
+
+
 def test_checkpoint_that_fills_the_link_makes_no_node_slow():
     sample = DELAYED._replace(is_replicating=True)
     assert not any(list_anomalies(add_traffic(sample, 120, sent=12_500_000)))

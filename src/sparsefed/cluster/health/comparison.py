@@ -48,6 +48,8 @@ class Sample(NamedTuple):
     """Whether a blob, such as a checkpoint, may still fill the link."""
     baseline_seconds: float = 0.0
     """Like `round_trip_seconds`, of each voter's shortest round trip in `Baselines`."""
+    packet_rate: float = 0.0
+    """Per second, in both directions."""
 
 
 class HealthRequest(msgspec.Struct, frozen=True):
@@ -87,7 +89,7 @@ class SampleWindow:
     def add_sample(self, sample: Sample) -> None:
         self._samples.append(sample)
         has_high_latency = sample.round_trip_seconds > SLOW_SECONDS or sample.stall_count > 0
-        self._link_load.add_sample(sample.link_rates, has_high_latency)
+        self._link_load.add_sample(sample.link_rates, sample.packet_rate, has_high_latency)
         self._link_anomalies.append(False)
 
     def has_high_latency(self) -> bool:

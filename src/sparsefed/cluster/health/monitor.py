@@ -23,7 +23,7 @@ from sparsefed.cluster.health.link_load import LinkRates
 from sparsefed.cluster.health.probes import (
     DiskProbe,
     PeerProbe,
-    read_byte_counts,
+    read_link_counts,
     read_segment_counts,
 )
 from sparsefed.cluster.health.reachability import wait_for_blob_quorum
@@ -199,13 +199,14 @@ class HealthMonitor:
 
     async def _measure_sample(self, quorum: int) -> Sample:
         start_time, start_counts = time.monotonic(), read_segment_counts()
-        end_time, start_bytes = start_time + SAMPLE_SECONDS, read_byte_counts()
+        end_time, start_link_counts = start_time + SAMPLE_SECONDS, read_link_counts()
         await asyncio.sleep(SAMPLE_SECONDS)
         now, counts, probes = time.monotonic(), read_segment_counts(), self._peer_probes.values()
         seconds = sorted(probe.get_seconds() for probe in probes)
         shortest_seconds = sorted(probe.shortest_seconds for probe in probes)
         stall_counts = sorted(probe.count_stalls() for probe in probes)
-        byte_counts = zip(start_bytes, read_byte_counts(), strict=True)
+        link_counts = zip(start_link_counts, read_link_counts(), strict=True)
+        *byte_rates, packet_rate = ((new - old) / (now - start_time) for old, new in link_counts)
         return Sample(
             round_trip_seconds=max(seconds[: quorum - 1], default=0.0),
             sync_seconds=self._disk_probe.get_seconds(),
@@ -213,7 +214,8 @@ class HealthMonitor:
             segment_count=counts[0] - start_counts[0],
             retransmission_count=counts[1] - start_counts[1],
             is_busy=now > end_time + SLOW_SECONDS or now < self._node.state.bulk_write_end_time,
-            link_rates=LinkRates(*((new - old) / (now - start_time) for old, new in byte_counts)),
+            link_rates=LinkRates(*byte_rates),
+            packet_rate=packet_rate,
             is_replicating=now < self._node.state.replication_end_time,
             baseline_seconds=max(shortest_seconds[: quorum - 1], default=0.0),
         )

@@ -126,11 +126,12 @@ class PeerProbe(Probe):
         self.shortest_seconds = min(self.shortest_seconds, seconds)
 
 
-def read_byte_counts() -> tuple[int, int]:
-    """Return how many bytes the machine's interfaces, except loopback, have received and sent."""
+def read_link_counts() -> tuple[int, int, int]:
+    """Return the received bytes, sent bytes and packets of the interfaces, except loopback."""
     lines = Path("/proc/net/dev").read_bytes().splitlines()[2:]
     rows = [line.rpartition(b":")[2].split() for line in lines if line.split()[0] != b"lo:"]
-    return sum(int(row[0]) for row in rows), sum(int(row[8]) for row in rows)
+    packet_count = sum(int(row[1]) + int(row[9]) for row in rows)
+    return sum(int(row[0]) for row in rows), sum(int(row[8]) for row in rows), packet_count
 
 
 def read_segment_counts() -> tuple[int, int]:
