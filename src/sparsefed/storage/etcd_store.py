@@ -7,7 +7,7 @@ have verified files, one may have a copy of the other's, so all other voters mus
 """
 
 import asyncio
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 from aetcd.rpc import rpc_pb2
@@ -17,7 +17,7 @@ from sparsefed.storage.etcd_client import PROBE_REQUEST, READ_TIMEOUT_SECONDS, A
 from sparsefed.storage.etcd_copies import Headers
 from sparsefed.storage.etcd_deletions import DELETED_RANGES_KEY, encode_deleted_ranges
 from sparsefed.storage.etcd_watch import report_etcd_changes
-from sparsefed.storage.hedging import discard_outcome
+from sparsefed.storage.hedging import collect_results, discard_outcome
 from sparsefed.storage.metadata import (
     ChangeHandler,
     Entry,
@@ -33,9 +33,14 @@ from sparsefed.storage.metadata import (
 RANGE_TIMEOUT_SECONDS = 6.0
 # Of a read's timeout. The wait for a third voter that has just failed must not end the lease.
 _THIRD_VOTER_TIMEOUT_SHARE = 0.5
+_CONFIRMATION_HEDGE_SECONDS = 0.05
 
 # The entries of each range of a request.
 Ranges = list[list[Entry]]
+
+
+class _UnconfirmedError(Exception):
+    """A member's serializable read has not confirmed a transaction."""
 
 
 class EtcdStore(ChecksummedStore):
@@ -114,7 +119,7 @@ class EtcdBackend(MetadataStore):
             # If the range has a written key, it also shows that the transaction was applied.
             if any(item.revision == revision and item.key in puts for item in entries):
                 range_request = _add_range(rpc_pb2.TxnRequest(), request)
-                await self._confirm_answer(answer, range_request, [entries].__eq__)
+                await self._confirm_new_revision(answer, range_request, [entries])
                 return revision, entries
         return await self._confirm_write(answer, comparisons, puts), None
 
@@ -127,7 +132,7 @@ class EtcdBackend(MetadataStore):
             # A transaction is atomic, so one of its keys shows that it was applied.
             key = next(reversed(list(puts)))
             expected = [[Entry(key, puts[key], revision)]]
-            await self._confirm_answer(answer, _create_read_request([key]), expected.__eq__)
+            await self._confirm_new_revision(answer, _create_read_request([key]), expected)
         else:
 
             def has_same_outcome(ranges: Ranges) -> bool:
@@ -140,6 +145,35 @@ class EtcdBackend(MetadataStore):
             request = _create_read_request(comparisons)
             await self._confirm_answer(answer, request, has_same_outcome, revision - has_deleted)
         return revision if has_succeeded else None
+
+    async def _confirm_new_revision(self, answer: Answer, request: Any, expected: Ranges) -> None:
+        """Like `_confirm_answer`, for the revision that the transaction of `answer` has created.
+
+        A member that has this revision is current, so it can answer without the round trips to a
+        quorum that a linearizable read costs. Every other case takes the general path.
+        """
+        client, revision = self._client, answer.response.header.revision
+
+        async def confirm_without_quorum() -> None:
+            local_request = _set_read_revision(request, revision, is_serializable=True)
+            endpoint = next((x for x in client.list_endpoints() if x != answer.endpoint), None)
+            if endpoint is None:
+                raise _UnconfirmedError
+            try:
+                response = await endpoint.call("Txn", local_request, READ_TIMEOUT_SECONDS)
+            except MetadataUnavailableError:  # Usually, it has not applied `revision` yet.
+                raise _UnconfirmedError from None
+            witness = Answer(endpoint, response)
+            is_independent = client.copies.are_known_independent(_get_headers([answer, witness]))
+            if not is_independent or _decode_ranges(witness) != expected:
+                raise _UnconfirmedError
+            client.record_revision(revision)
+
+        def start_attempts() -> Iterator[asyncio.Task[None]]:
+            yield asyncio.create_task(confirm_without_quorum())
+            yield asyncio.create_task(self._confirm_answer(answer, request, expected.__eq__))
+
+        await collect_results(start_attempts(), _UnconfirmedError, _CONFIRMATION_HEDGE_SECONDS)
 
     async def report_changes(
         self, key_ranges: Sequence[KeyRange], on_change: ChangeHandler
@@ -276,11 +310,12 @@ def _get_headers(answers: Iterable[Answer]) -> Headers:
     return {answer.endpoint.address: answer.response.header for answer in answers}
 
 
-def _set_read_revision(request: Any, revision: int) -> Any:
+def _set_read_revision(request: Any, revision: int, is_serializable: bool = False) -> Any:
     """Return a copy of `request` that reads at `revision`."""
     request = rpc_pb2.TxnRequest(success=request.success)
     for operation in request.success:
         operation.request_range.revision = revision
+        operation.request_range.serializable = is_serializable
     return request
 
 
