@@ -165,10 +165,10 @@ async def test_small_batch_waits_for_the_running_one(monkeypatch, blocked_stage)
     reads = Batcher(record_batch, 1000, lambda *_: 0, next_stage=commits)
     {"read": reads, "commit": commits}[blocked_stage].submit("blocked")
     assert await batches.get() == ["blocked"]
-    for item in range(batching._SMALL_BATCH_SIZE):
+    for item in range(batching.SMALL_BATCH_SIZE):
         await asyncio.sleep(0)
         reads.submit(item, is_urgent=True)
-    assert await batches.get() == list(range(batching._SMALL_BATCH_SIZE))
+    assert await batches.get() == list(range(batching.SMALL_BATCH_SIZE))
 
     for item in range(3):
         reads.submit(item, is_urgent=True)

@@ -5,7 +5,7 @@ replicas of their segment. The log compares each device's record when it applies
 """
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
 from sparsefed.coordinator.devices.log import Batch
@@ -23,6 +23,8 @@ class RecordWrite(NamedTuple):
     device: StoredDevice
     settings_revision: int
     """Of the settings on which the decision was based."""
+    comparisons: Mapping[str, int] = {}
+    """The revisions of further keys on which it was based."""
 
 
 class UpdateWrite(NamedTuple):
@@ -89,12 +91,14 @@ async def _append_writes(
     """`updates` are those among `writes`."""
     records, transaction = list(map(_get_record_write, writes)), Transaction()
     transaction.compare_revision(context.fleet.settings, records[0].settings_revision)
+    for record in records:
+        transaction.compare_oldest(record.comparisons)
     preparation = context.log.prepare_batch(create_rows([record.device for record in records]))
     if updates:
         version, payloads = updates[0].header.base_version, [item.payload for item in updates]
         segment_write = context.write_blob(SEGMENT_KIND, version, join_payloads(payloads))
         batch, blob = await asyncio.gather(preparation, segment_write)
-        transaction.compare_revision(context.model.head, updates[0].head_revision)
+        transaction.compare_oldest({context.model.head.key: updates[0].head_revision})
         context.model.add_segment(transaction, version, _create_segment(batch, blob, updates))
     else:
         batch = await preparation

@@ -4,11 +4,13 @@ One task reads the records of a batch and decides its requests in a row, from ca
 A request that would have to wait, as for a difference that is not cached, continues in a task of
 its own. The decisions that change a record then share a commit. A reply leaves only after its
 record has been committed, or if the decision changes nothing.
+
+A small batch that closely follows a read first skips its own: see `view_cache`.
 """
 
 import asyncio
 import time
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Callable, Coroutine, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -25,7 +27,7 @@ from sparsefed.coordinator.downloads.differences import (
     DifferenceSource,
 )
 from sparsefed.coordinator.gateway import ledger
-from sparsefed.coordinator.gateway.batching import Batcher
+from sparsefed.coordinator.gateway.batching import SMALL_BATCH_SIZE, Batcher
 from sparsefed.coordinator.gateway.check_in import (
     decide_check_in,
     refuse_identity,
@@ -40,6 +42,7 @@ from sparsefed.coordinator.gateway.publication_wait import PublicationWait
 from sparsefed.coordinator.gateway.quarantine import log_transition
 from sparsefed.coordinator.gateway.shares import check_model_name, drop_removed_models
 from sparsefed.coordinator.gateway.verdicts import decide_upload
+from sparsefed.coordinator.gateway.view_cache import CachedView, ViewCache
 from sparsefed.coordinator.state.cluster_secrets import SECRETS_QUERY
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import ClusterSecrets
@@ -104,6 +107,8 @@ class _Read(NamedTuple):
     cache: EpochCache
     has_new_secret: bool
     """If so, `record` must be committed even if the decision changes nothing."""
+    comparisons: Mapping[str, int]
+    """Empty if the view was read for this request. Otherwise only a commit can confirm it."""
 
 
 class _Commit(NamedTuple):
@@ -136,6 +141,7 @@ class Admission:
         self._commit_seconds = self._maximum_slow_delay_seconds = 0.0
         self._has_simulated_clock = False
         self._publication = PublicationWait(context)
+        self.view_cache = ViewCache(context)
         self.pacer = Pacer()
         self._writes = Batcher(self._commit_batch, _WRITE_BATCH_SIZE, self._get_commit_delay)
         self._reads = Batcher(
@@ -211,6 +217,36 @@ class Admission:
         task.add_done_callback(self._tasks.remove)
 
     async def _decide_batch(self, requests: list[Submission]) -> None:
+        # A read is cheap for a large batch, and a failed commit is expensive on a slow disk.
+        if len(requests) < SMALL_BATCH_SIZE and not self._context.is_quorum_slow():
+            requests = await self._decide_without_read(requests)
+        if requests:
+            await self._read_and_decide(requests)
+
+    async def _decide_without_read(self, requests: list[Submission]) -> list[Submission]:
+        """Queue the commits that follow from the cached view, and return the other requests."""
+        cached = self.view_cache.find_view()
+        if not (cached and all(_can_skip_read(item, cached) for item in requests)):
+            return requests
+        numbers = [request.sender.device_number for request in requests]
+        try:
+            devices = await self._context.devices.read_optional(numbers, cached.last_batch_id)
+        except Exception:  # The read reports it.
+            return requests
+        reader = _BatchReader(self._context, cached.view, cached.epoch_cache, cached.comparisons)
+        differences, undecided = CachedDifferences(cached.epoch_cache.differences), []
+        for request, device in zip(requests, devices, strict=True):
+            try:
+                if not _has_enrollment(request.sender, device):
+                    raise CacheMissError
+                if (read := reader.create_read(request, device)).has_new_secret:
+                    raise CacheMissError
+                await self._decide_request(request, read, differences)
+            except Exception:  # An error is an answer too, which needs a current view.
+                undecided.append(request)
+        return undecided
+
+    async def _read_and_decide(self, requests: list[Submission]) -> None:
         numbers = [request.sender.device_number for request in requests]
         try:
             view, cache, devices = await self._read_records(numbers)
@@ -219,7 +255,7 @@ class Admission:
                 self._finish_request(request, error)
             return
         reader, differences = (
-            _BatchReader(self._context, view, cache),
+            _BatchReader(self._context, view, cache, comparisons={}),
             CachedDifferences(cache.differences),
         )
         postponed = []
@@ -299,6 +335,8 @@ class Admission:
         elif identity is not None:
             read = read._replace(has_new_secret=False)
         answer = Answer(decision.reply, await _read_parts(differences, decision.reply))
+        if decision.record is None and read.comparisons:
+            raise CacheMissError
         self.pacer.record_transfer(len(payload) + sum(map(len, answer.parts)))
         if decision.record is None and not read.has_new_secret:
             self._finish_request(request, answer)
@@ -337,6 +375,8 @@ class Admission:
             results = [False] * len(commits)
         except Exception as error:
             results = [error] * len(commits)
+        if any(result is not True for result in results):
+            self.view_cache.invalidate()
         for commit, result in zip(commits, results, strict=True):
             request, read, decision, answer, _ = commit
             is_check_in = isinstance(request.message, CheckIn)
@@ -389,6 +429,7 @@ class Admission:
         if cache is None or epoch != cache.epoch or version_entry != expected.entry:
             cache = self._epoch_cache = EpochCache(self._context, epoch)
         await cache.record_head(view.head, results.get_result(next_version))
+        self.view_cache.record_read(view, cache, results, start_time)
         self._update_upload_limit(view)
         self.pacer.limit_delay(view.control.plan.round_seconds, self._context.is_failing_over())
         self._maximum_slow_delay_seconds = _SLOW_DELAY_ROUND_SHARE * view.control.plan.round_seconds
@@ -402,8 +443,15 @@ class Admission:
 class _BatchReader:
     """Prepares the records of one batch for their decisions, which share their contexts."""
 
-    def __init__(self, context: CoordinatorContext, view: ClusterView, cache: EpochCache) -> None:
+    def __init__(
+        self,
+        context: CoordinatorContext,
+        view: ClusterView,
+        cache: EpochCache,
+        comparisons: Mapping[str, int],
+    ) -> None:
         self._manifest, self._view, self._cache = context.manifest, view, cache
+        self._comparisons = comparisons
         self._copy_counts: dict[int, int] = {}
         self._contexts: dict[tuple[str, float], RequestContext] = {}
 
@@ -433,14 +481,28 @@ class _BatchReader:
             context = self._contexts[key] = RequestContext(
                 self._manifest, view.select_site(site), request_time, self._cache.rejected
             )
-        return _Read(context, record, revision, self._cache, has_new_secret)
+        return _Read(context, record, revision, self._cache, has_new_secret, self._comparisons)
+
+
+def _can_skip_read(request: Submission, cached: CachedView) -> bool:
+    """Return False if `request` shows that the view is old, or will probably commit nothing."""
+    message, head = request.message, cached.view.head
+    if request.attempt_count or head.sealed:
+        return False
+    if isinstance(message, UpdateHeader):
+        return message.base_version == head.version
+    return message.pending is None and all(item.version <= head.version for item in message.shells)
+
+
+def _has_enrollment(sender: Sender, device: StoredDevice | None) -> bool:
+    return device is not None and device.record.enrollment.enrollment_id == sender.enrollment_id
 
 
 def _check_enrollment(
     view: ClusterView, sender: Sender, device: StoredDevice | None
 ) -> tuple[DeviceRecord, int]:
     """Return the record of `sender` and its revision."""
-    if device is not None and device.record.enrollment.enrollment_id == sender.enrollment_id:
+    if device and _has_enrollment(sender, device):
         return device.record, device.revision
     # The signature proves that this cluster issued the secret, so it has lost the record.
     cause = f"the metadata has lost the enrollment of device {sender.device_number}"
@@ -452,7 +514,7 @@ def _check_enrollment(
 
 def _create_write(device_number: int, read: _Read, record: DeviceRecord) -> RecordWrite:
     device = StoredDevice(device_number, record, read.revision)
-    return RecordWrite(device, read.context.view.revisions.settings)
+    return RecordWrite(device, read.context.view.revisions.settings, read.comparisons)
 
 
 async def _read_parts(differences: DifferenceSource, reply: Reply) -> list[memoryview]:

@@ -16,7 +16,7 @@ ask again, or 0 to start their batch."""
 _CONCURRENT_BATCH_COUNT = 3
 # A small batch first waits for the running ones. The stores' cost is per batch, and all gateways
 # share them, so many small batches at a time only wait for each other there.
-_SMALL_BATCH_SIZE = 64
+SMALL_BATCH_SIZE = 64
 _MAXIMUM_OVERLAP_DELAY_SECONDS = 0.2
 _TIMER_RESOLUTION_SECONDS = 0.001
 
@@ -38,7 +38,7 @@ class Batcher(Generic[ItemT]):
             next_stage._previous_stage = self
         self._process = process
         self._maximum_size = maximum_size
-        self._start_lengths = 1, _SMALL_BATCH_SIZE, maximum_size
+        self._start_lengths = 1, SMALL_BATCH_SIZE, maximum_size
         self._get_delay = get_delay
         # Each item has its arrival time.
         self._queue: deque[tuple[ItemT, float]] = deque()
@@ -84,7 +84,7 @@ class Batcher(Generic[ItemT]):
             return delay
         later_batches = self._next_stage._batches if self._next_stage else {}
         start_times = [*self._batches.values(), *later_batches.values()]
-        if size >= _SMALL_BATCH_SIZE or not start_times:
+        if size >= SMALL_BATCH_SIZE or not start_times:
             return 0
         # An older batch may be waiting for a failed node.
         return min(arrival_time, max(start_times)) + _MAXIMUM_OVERLAP_DELAY_SECONDS - now

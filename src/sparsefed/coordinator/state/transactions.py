@@ -67,7 +67,11 @@ class Transaction:
     def compare_replicas(self, blob: BlobPointer) -> None:
         """Every transaction that stores the pointer of a newly written blob needs this."""
         # If a node has restarted between two blobs, its earlier incarnation must fail.
-        for key, revision in blob.get_comparisons().items():
+        self.compare_oldest(blob.get_comparisons())
+
+    def compare_oldest(self, comparisons: Mapping[str, int]) -> None:
+        """Add `comparisons`. Of two revisions of a key, keep the older one, which fails."""
+        for key, revision in comparisons.items():
             self.comparisons[key] = min(revision, self.comparisons.get(key, revision))
 
     def combine(self, other: "Transaction") -> "Transaction":
