@@ -15,6 +15,7 @@ from sparsefed.compression.codec import encode_dense
 from sparsefed.coordinator.gateway import (
     connection_queue,
     device_listener,
+    download_queue,
     handler,
     http_connection,
 )
@@ -139,6 +140,16 @@ async def test_requests_may_be_split_or_joined_at_any_byte(server):
         writer.write(bytes([byte]))
 
     assert [await read_action(reader) for _ in range(3)] == [Action.TRAIN] * 3
+
+
+async def test_queued_downloads_are_sent(server, monkeypatch):
+    monkeypatch.setattr(download_queue, "CONCURRENT_DOWNLOAD_COUNT", 1)
+    monkeypatch.setattr(download_queue, "_SMALL_DOWNLOAD_BYTES", -1)
+    server.gateway._downloads = download_queue.DownloadQueue(has_saturated_links=lambda: True)
+
+    streams = await asyncio.gather(*(server.connect(server.request) for _ in range(3)))
+
+    assert [await read_action(reader) for reader, _ in streams] == [Action.TRAIN] * 3
 
 
 async def test_connection_close_is_honored(server):

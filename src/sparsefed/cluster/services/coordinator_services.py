@@ -77,6 +77,8 @@ async def run_gateway(server_socket: socket.socket, steering: Steering, node: No
         tls_context = create_gateway_context(node.cluster_config, node.name)
         await node.life_cycle.wait_for_phase(*RECOVERED_PHASES)
         await wait_for_cluster_time(context)
+        if isinstance(stores, ReplicatedStores):  # A single node's read takes no round trip.
+            stack.callback(asyncio.create_task(gateway.view_cache.watch_changes()).cancel)
         while True:
             await node.life_cycle.wait_for_phase(Phase.STARTING_GATEWAYS, Phase.SERVING)
             server_socket.listen(socket.SOMAXCONN)

@@ -29,6 +29,7 @@ from sparsefed.coordinator.gateway.credentials import (
     SignedMessage,
     add_renewal_key_tag,
 )
+from sparsefed.coordinator.gateway.download_queue import DownloadQueue
 from sparsefed.coordinator.gateway.http_connection import (
     IDLE,
     RECEIVING,
@@ -95,6 +96,8 @@ class Gateway:
             context, self._credentials.secrets, self._credentials.exchange_recorder
         )
         self.pacer = self._admission.pacer
+        self.view_cache = self._admission.view_cache
+        self._downloads = DownloadQueue(context.has_saturated_links)
         self._metrics = RequestMetrics(context.cache_directory)
         self._last_warning = "", 0
         self._rejections = RejectionCounter(get_rejection_directory(context.cache_directory))
@@ -276,7 +279,7 @@ class Gateway:
         request.connection.state = WAITING
         sender = Sender(prefix.device_number, prefix.enrollment_id, signed.generation)
         request.submission = self._admission.submit_request(
-            sender, message, payload, request.clock, partial(self._send_answer, request)
+            sender, message, payload, request.clock, partial(self._handle_answer, request)
         )
 
     def _check_capacity(self, is_in_round: bool) -> None:
@@ -285,10 +288,15 @@ class Gateway:
         if self.count_waiting_requests() >= limit:
             raise _RejectionError(HTTPStatus.SERVICE_UNAVAILABLE)
 
-    def _send_answer(self, request: _Request, answer: Answer | Exception) -> None:
+    def _handle_answer(self, request: _Request, answer: Answer | Exception) -> None:
         if isinstance(answer, Exception):
             self._reject_request(request, answer)
-            return
+        else:
+            send_answer = partial(self._send_answer, request, answer)
+            byte_count = sum(map(len, answer.parts))
+            self._downloads.submit_download(request.connection, byte_count, send_answer)
+
+    def _send_answer(self, request: _Request, answer: Answer) -> None:
         assert request.signed is not None
         assert request.head is not None
         connection, (reply, parts) = request.connection, answer
@@ -329,6 +337,7 @@ class Gateway:
         """Release what `request` holds. Nothing answers it afterwards."""
         del self._requests[request.connection]
         self._uploads.release_upload(request)
+        self._downloads.cancel_download(request.connection)
         if request.submission is not None:
             self._admission.cancel_request(request.submission)
         if request.task is not None:

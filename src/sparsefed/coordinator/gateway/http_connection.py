@@ -59,6 +59,8 @@ _RECORDS_PER_EVENT = 64
 # A slow sender's progress is noticed after this time.
 _LOW_WATERMARK_SECONDS = 2.0
 _MAXIMUM_JOINED_BYTES = 8 * RECORD_BYTES
+# Of TCP_INFO: tcpi_snd_mss, tcpi_unacked and tcpi_notsent_bytes.
+_SEND_STATE = struct.Struct("16xI4xI116xI")
 
 
 class RequestHead:
@@ -136,6 +138,17 @@ class HttpConnection:
 
     def has_input(self) -> bool:
         return bool(self._buffer)
+
+    def is_transmitting(self, minimum_bytes: int) -> bool:
+        """Return whether packets are in flight, and over `minimum_bytes` are not delivered yet."""
+        if self.state == CLOSED:
+            return False
+        info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _SEND_STATE.size)
+        segment_bytes, segment_count, unsent_bytes = _SEND_STATE.unpack(
+            info.ljust(_SEND_STATE.size, b"\0")  # A sandbox's kernel may lack the last field.
+        )
+        remaining_bytes: int = segment_count * segment_bytes + unsent_bytes
+        return segment_count > 0 and (self.state == SENDING or remaining_bytes > minimum_bytes)
 
     def get_server_name(self) -> bytes | None:
         """Return the name that the client has sent in the handshake."""
