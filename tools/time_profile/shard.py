@@ -53,12 +53,14 @@ class PhaseRecorder:
         self._file = file
         self._seconds, self._call_counts = Counter(), Counter()
         self._stack, self._requests = [], []
+        self._phase_start = 0.0
 
     def wrap_phase(self, name, function):
         @wraps(function)
         def run_phase(*arguments, **options):
             self._seconds, self._call_counts, self._requests = Counter(), Counter(), []
             start, cpu_start = time.time(), time.process_time()
+            self._phase_start = time.perf_counter()
             result = function(*arguments, **options)
             record = {
                 "phase": name,
@@ -98,6 +100,7 @@ class PhaseRecorder:
             result = function(*arguments, **options)
             has_payload = name == "post" and len(arguments) > 3 and len(arguments[3]) > 0
             kind = {"post": "upload" if has_payload else "check_in"}.get(name, name)
+            start = max(start, self._phase_start)  # A prefetched contact has waited for the window.
             self._requests.append((kind, round(time.perf_counter() - start, 4)))
             return result
 
