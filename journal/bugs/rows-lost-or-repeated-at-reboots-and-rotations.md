@@ -13,7 +13,7 @@
 | A kill lost up to an hour of surge and impact counts, and each restart the open outcomes of the impact counts | They reached only the flash, once an hour | The row log's journal has them, in the same commit as their rows |
 
 **Cost.** Optional fields in `history`, `impact` and the journal. A device that is off from 10 January to 1 October, and has no settled date order, would take
-the wrong one. A logger on another machine that starts a new file with over 12 earlier lines still loses those.
+the wrong one. A logger on another machine that starts a new file with over 12 earlier lines needed [another fix](remote-logger-loses-first-lines.md).
 
 **Tests.** In `tests/samples/test_csv_rows.py`, the tests from `test_no_line_of_a_boot_without_a_clock_is_lost` on;
 `test_restart_while_the_file_is_read_again_forecasts_no_old_row`; `test_kill_loses_no_count`.

@@ -11,7 +11,7 @@ from sparsefed.errors import InputError
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.protocol.faults import DeviceFault
 from sparsefed.telemetry.read_options import ReadOptions
-from tests.support.access_point import INTERVAL, START_TIME, AccessPoint
+from tests.support.access_point import FIRMWARE_TIME, INTERVAL, START_TIME, AccessPoint
 
 HEADER = "timestamp,load\n"
 
@@ -192,12 +192,12 @@ def test_file_that_lost_its_end_repeats_no_row_beside_a_rotated_one(device):
     assert device.get_loads() == list(device.loads.values())
 
 
-def test_logger_whose_clock_is_behind_is_followed_after_its_ignored_lines(device):
+def test_logger_whose_clock_is_behind_has_all_rows_after_its_next_line(device):
     device.empty_file()
     device.time -= 40 * 288 * INTERVAL
     assert device.add_rows(13) == []
     device.uptime += INTERVAL
-    assert device.add_rows(1) == [device.time]
+    assert device.add_rows(1) == list(device.loads)[-14:]
 
 
 @pytest.mark.parametrize("options", [{}, {"interval_seconds": INTERVAL}])
@@ -416,13 +416,13 @@ def test_export_after_a_reboot_repeats_no_row(device):
     assert device.start_agent() == [rows[-1][0]]
 
 
-def test_fast_logger_whose_clock_is_behind_is_followed_and_the_loss_is_named(tmp_path, caplog):
+def test_fast_logger_whose_clock_is_behind_has_the_mean_of_all_its_lines(tmp_path):
     device = AccessPoint(tmp_path, interval_seconds=INTERVAL)
     device.path.write_text(HEADER + format_rows((2 * row, 50) for row in range(20)))
     device.poll()
     device.time, device.uptime = 38, device.uptime + 1
-    assert add_line(device, 50, 2)
-    assert "the lines before line 22 are ignored" in caplog.text
+    assert add_line(device, 71, 2)
+    assert device.get_loads()[-1] == 51
 
 
 @pytest.mark.parametrize("is_sorted", [False, True])
@@ -490,11 +490,41 @@ def test_copy_of_the_previous_export_repeats_no_row(tmp_path, is_unlinked, row_c
         assert device.poll() + device.poll() == [device.time]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file starts as an export does")
-def test_remote_logger_that_restarts_without_a_clock_loses_no_line(device):
-    rows = [(INTERVAL * row, 50 + row % 3) for row in range(20)]
-    device.path.write_text(HEADER + format_rows(rows[:-1]))
+def replace_file(device, rows):
+    (path := device.path.with_suffix(".new")).write_text(HEADER + format_rows(rows))
+    path.rename(device.path)
+
+
+@pytest.mark.parametrize("row_count", [20, 900])
+@pytest.mark.parametrize("event", ["append", "copy", "restart"])
+def test_remote_logger_that_restarts_without_a_clock_loses_no_line(device, row_count, event):
+    rows = [(FIRMWARE_TIME + INTERVAL * row, 50 + row % 3) for row in range(row_count + 3)]
+    replace_file(device, rows[:row_count])
     origins = device.poll()
-    device.uptime += INTERVAL
-    append_text(device, format_rows(rows[-1:]))
-    assert origins + device.poll() == [time for time, _ in rows]
+    if event == "restart":
+        origins += [time for time in device.start_agent() if time < START_TIME]
+    for index in range(row_count, len(rows)):
+        device.uptime += INTERVAL
+        if event == "copy":
+            replace_file(device, rows[: index + 1])
+        else:
+            append_text(device, format_rows(rows[index : index + 1]))
+        origins += device.poll()
+    assert origins == [time for time, _ in rows]
+
+
+@pytest.mark.parametrize("first_count", [20, 21, 60])
+def test_remote_logger_whose_clock_is_then_set_loses_no_line(device, first_count):
+    times = [INTERVAL * row + (device.time if row >= 20 else 0) for row in range(61)]
+    rows = [(time, 50 + time % 7) for time in times]
+    replace_file(device, rows[:first_count])
+    origins = device.poll()
+    append_text(device, format_rows(rows[first_count:]))
+    assert origins + device.poll() == times
+
+
+def test_export_with_a_gap_of_days_repeats_no_row(tmp_path):
+    device = AccessPoint(tmp_path, row_count=400)
+    rows = [*list(device.loads.items())[:50], (device.time + INTERVAL, 20)]
+    replace_file(device, rows)
+    assert device.poll() == [device.time + INTERVAL]

@@ -3,6 +3,7 @@
 import csv
 import io
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from datetime import date
 from functools import partial
@@ -54,6 +55,7 @@ class CsvLines:
         """The end of the last batch of lines that had a row."""
         self.is_resumed = position.offset > 0 and self._follower.position == position
         self.has_lines = False
+        self._has_open_file = False  # Whether the follower's file is that of the last rows.
         self._read_faults: FileFaults = {}
         self._series_fault: FileFaults = {}
         # The newest lines with their encoder, after the newest one of the followed series.
@@ -81,7 +83,7 @@ class CsvLines:
 
         Of a long file that has replaced another, most rows before `known_time` are omitted.
         """
-        start, rows, self._read_faults = None, None, {}
+        start, rows, self._read_faults, self._has_open_file = None, None, {}, False
         is_first_read = not self.row_position.offset
         try:
             for batch in self._follower.read_batches():
@@ -101,12 +103,25 @@ class CsvLines:
                         # A local time can still move by an hour, to its second pass.
                         is_kept = rows["time"] >= known_time - 2 * SECONDS_PER_HOUR
                         is_kept[-_SERIES_LINE_COUNT:] = True
+                        is_kept[:-1] |= is_kept[1:]  # It shows a step of the clock.
                         rows = rows[is_kept]
         except OSError as error:
             self._read_faults[FileFault.UNREADABLE] = error.strerror or str(error)
         if rows is not None:
             self.has_lines = True
+            self._has_open_file = self.row_position.offset <= self._follower.position.offset
             yield start, rows
+
+    def read_whole_file(self) -> Rows | None:
+        """Return all rows of the file that `read_files` has last yielded, if it still has them."""
+        if self._has_open_file:
+            with suppress(OSError):
+                rows = self.parser.join_batches([])
+                for batch in self._follower.read_again():
+                    new_rows = self.parser.add_lines(batch.first_line_number, batch.lines)
+                    rows = self.join_rows([rows, new_rows])
+                return rows
+        return None
 
     def join_rows(self, batches: Sequence[Rows]) -> Rows:
         """Concatenate `batches`, without the lines for which the row log has no room."""

@@ -10,8 +10,9 @@ a later contradiction is a fault that names the option.
 
 A file that neither continues nor follows the previous one is an export if it starts with several
 lines, or with a copy of a stored row. An export adds only the lines that are dated after the newest
-one. Once it has reached that date, or grows at the pace of its dates, further lines count as
-appended. After a reboot, a file that the boot can have written and that repeats no line is new.
+one. Once it has reached that date, further lines count as appended. If it grows at the pace of its
+earlier dates, or skips from them to that date, it is from a logger whose clock was reset, and is
+read again. After a reboot, a file that the boot can have written and that repeats no line is new.
 """
 
 import math
@@ -195,19 +196,27 @@ class CsvRows(RowSource):
         state, newest_time = self._state, self._state.line_times[-1]
         if is_reversed := len(rows) > 2 and chronology.is_newest_first(rows["time"]):
             rows = rows[::-1]
-        rows = self._lines.select_series(rows)
-        if not len(rows):
+        if not len(rows := self._prepare_rows(rows, newest_time)):
             return
-        if self._lines.parser.has_local_times and self._options.time_zone != "UTC":
-            self._resolve_repeated_hour(rows["time"], newest_time)
-        if state.file_start and rows["time"].min() <= newest_time:
+        if is_new_file := bool(state.file_start and rows["time"].min() <= newest_time):
             state.is_export = is_reversed or self._starts_export(rows, newest_time)
-        elif state.is_export and self._is_appended(rows):
+        if state.is_export and not is_new_file and self._is_appended(rows):
             state.is_export = False
-            self._row_faults[FileFault.WRONG_DATES] = (
-                f"the lines before line {rows['line_number'][0]} are ignored, because they began a "
-                f"new file with dates before {format_timestamp(newest_time)}, as an export does"
-            )
+            if (all_rows := self._read_logger_rows(newest_time)) is not None:
+                rows = all_rows
+            else:
+                self._row_faults[FileFault.WRONG_DATES] = (
+                    f"the lines before line {rows['line_number'][0]} are ignored, because they "
+                    f"began a new file with dates before {format_timestamp(newest_time)}, as an "
+                    "export does"
+                )
+        elif (
+            state.is_export
+            and not is_reversed
+            and self._shows_clock_reset(rows, is_new_file)
+            and (all_rows := self._read_logger_rows(newest_time)) is not None
+        ):
+            rows, state.is_export = all_rows, False
         if state.is_export or is_reversed:
             known_time, self.has_rows = self._find_known_time(), True
             state.is_export = is_reversed or bool(rows["time"][-1] < known_time)
@@ -216,6 +225,33 @@ class CsvRows(RowSource):
             rows = rows[np.argsort(rows["time"], kind="stable")]
         if len(rows):
             self._store_rows(rows)
+
+    def _prepare_rows(self, rows: Rows, newest_time: float) -> Rows:
+        rows = self._lines.select_series(rows)
+        if len(rows) and self._lines.parser.has_local_times and self._options.time_zone != "UTC":
+            self._resolve_repeated_hour(rows["time"], newest_time)
+        return rows
+
+    def _shows_clock_reset(self, rows: Rows, is_new_file: bool) -> bool:
+        """Return whether the lines that an export would lose end long before the newest one."""
+        known_time = self._find_known_time()
+        times = np.append([] if is_new_file else [self._state.read_time], rows["time"])
+        earlier_times = times[times <= known_time]
+        if not len(earlier_times) or earlier_times[-1] > known_time - SECONDS_PER_DAY:
+            return False
+        # A logger's file can be copied as a whole after each line.
+        return bool(times[-1] > known_time) or (is_new_file and self._is_appended(rows[-2:]))
+
+    def _read_logger_rows(self, newest_time: float) -> Rows | None:
+        """Return the rows of the whole file after its last stored one, if there are any."""
+        rows = self._lines.read_whole_file()
+        if rows is None or (len(rows) > 2 and chronology.is_newest_first(rows["time"])):
+            return None
+        rows = self._prepare_rows(rows, newest_time)
+        start = len(rows)
+        while start and not self._has_copy(rows[start - 1 : start]):
+            start -= 1
+        return rows[start:] if start < len(rows) else None
 
     def _is_appended(self, rows: Rows) -> bool:
         """Return whether a logger with an earlier clock, and not a rewrite, has written `rows`."""

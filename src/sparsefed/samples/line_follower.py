@@ -92,6 +92,18 @@ class LineFollower:
             self._start = FileStart.ROTATED if is_continued else FileStart.REPLACED
             self.position, self._is_copy_open = Position(), False
 
+    def read_again(self) -> Iterator[LineBatch]:
+        """Yield the lines of the open file up to `position`, which stays. Raise OSError."""
+        offset = line_count = 0
+        while self._descriptor is not None and offset < self.position.offset:
+            size = min(MAXIMUM_LINE_LENGTH + 1, self.position.offset - offset)
+            data = os.pread(self._descriptor, size, offset)
+            if not (data and self._has_position(self.position)):
+                raise OSError(f"{self._path} was rewritten during the read")
+            data = trim_partial_line(data[:_LATER_BATCH_BYTES]) or trim_partial_line(data) or data
+            yield LineBatch(line_count + 1, lines := decode_lines(data), None)
+            offset, line_count = offset + len(data), line_count + len(lines)
+
     def _read_rotated_identity(self) -> tuple[int, bytes] | None:
         """Return the inode number of `<path>.1`, which can be reused, and its first bytes."""
         with suppress(OSError):
