@@ -128,7 +128,7 @@ def test_failed_poll_of_a_counter_is_no_traffic(tmp_path, value, line_count):
             file.writelines(lines[start : start + line_count])
         source.read_rows()
     assert source.log._rows["values"][1:, 0].tolist() == [60] * 20
-    assert set(source.pop_loads(np.inf)[:, 1]) == {60}
+    assert set(source.pop_loads()[:, 1]) == {60}
 
 
 @pytest.mark.parametrize(

@@ -8,12 +8,13 @@ import pytest
 from hypothesis import HealthCheck, example, given, settings
 from hypothesis import strategies as st
 
-from sparsefed.samples import load_clock
+from sparsefed.access_point import row_feed
+from sparsefed.samples import json_lines, load_clock, row_log
+from sparsefed.samples.journal import Journal
 from tests.support.access_point import INTERVAL, START_TIME
 from tests.support.width_devices import (
     HIGH_LOAD,
     LOW_LOAD,
-    POLL_DELAY_SECONDS,
     AveragingDevice,
     CsvDevice,
     InterfaceDevice,
@@ -209,13 +210,95 @@ def test_constant_delay_from_the_first_sample_on_is_not_present(tmp_path):
         assert device.run_agent() == {"narrow"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backlog postpones the next read")
-def test_present_overload_widens_during_a_backlog_of_forecasts(tmp_path):
-    device = SampleFileDevice(tmp_path)
-    device.add_rows([LOW] * 400, is_polled=False)
-    device.start_agent()
+@pytest.mark.parametrize("device_type", [*FILE_DEVICES, AveragingDevice, SampleStreamDevice])
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_present_overload_widens_during_a_backlog_of_forecasts(tmp_path, device_type, is_killed):
+    device = device_type(tmp_path)
+    device.start_first_agent()
+    device.add_rows([LOW] * 3)
+    device.add_rows([LOW] * 300, is_polled=False)
+    device.host.write_forecasts()
     device.add_rows([HIGH], is_polled=False)
-    for _ in range(3):
+    device.host.write_forecasts()
+    assert device.widths == ["narrow", "wide"]
+    device.add_rows([LOW], is_polled=False)
+    device.host.write_forecasts()
+    assert device.host.source.has_later_rows
+    if is_killed:
+        device.start_agent()
+    device.check_width()
+    assert [line["width"] for line in device.list_lines()] == ["narrow"] * 303 + ["wide"] * 2
+    assert set(np.diff(device.list_origin_times())) == {INTERVAL}
+
+
+def test_single_overloads_of_a_long_backlog_hold_their_lines(tmp_path):
+    """The backlog has more loads than a source keeps, and no mean of a row is an overload."""
+    device = AveragingDevice(tmp_path)
+    device.start_first_agent()
+    device.add_rows([LOW] * 3)
+    for index in range(3_000):
+        device.measure_load(HIGH if index % 51 == 0 else LOW)
+    device.flush_buffer()
+    device.run_agent()
+    all_loads, expected_widths = device.model.loads, []
+    for origin_time in device.list_origin_times()[3:]:
+        end_time = origin_time + 0.8 * INTERVAL  # The time of the row's last sample.
+        device.model.loads = [load for load in all_loads if load[0] <= end_time][-20:]
+        expected_widths.append(device.model.get_width(end_time))
+    assert len(expected_widths) == 600
+    assert [line["width"] for line in device.list_lines()[3:]] == expected_widths
+
+
+def test_backlog_beyond_the_history_loses_no_row(tmp_path, monkeypatch):
+    monkeypatch.setattr(row_log, "HISTORY_ROW_COUNT", 100)
+    monkeypatch.setattr(row_feed, "_MAXIMUM_PENDING_ROW_COUNT", 200)
+    device = SampleFileDevice(tmp_path)
+    device.start_first_agent()
+    device.add_rows([LOW] * 3)
+    device.add_rows([LOW] * 500, is_polled=False)
+    device.host.write_forecasts()
+    assert 100 < device.host.source.row_source.log.pending_count < 300
+    device.run_agent()
+    assert np.diff(device.list_origin_times()).tolist() == [INTERVAL] * 502
+
+
+@pytest.mark.parametrize("poll_count", [1, 3])
+def test_power_loss_in_a_backlog_repeats_no_line_and_omits_few(tmp_path, poll_count):
+    device = SampleFileDevice(tmp_path)
+    device.start_first_agent()
+    device.add_rows([LOW] * 3)
+    device.add_rows([LOW] * 400, is_polled=False)
+    for _ in range(poll_count):
         device.host.write_forecasts()
-        device.advance_time(POLL_DELAY_SECONDS)
-    assert device.widths[-1:] == ["wide"]
+    Journal(device.storage).delete()
+    device.start_agent()
+    device.run_agent()
+    times = device.list_origin_times()
+    assert times == sorted(set(times))
+    assert len(times) >= 403 - 64 - 12
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pending rows are in memory")
+def test_present_overload_widens_beyond_the_limit_of_pending_rows(tmp_path, monkeypatch):
+    monkeypatch.setattr(row_feed, "_MAXIMUM_PENDING_ROW_COUNT", 100)
+    device = SampleFileDevice(tmp_path)
+    device.start_first_agent()
+    device.add_rows([LOW] * 3)
+    device.add_rows([LOW] * 500 + [HIGH], is_polled=False)
+    device.host.write_forecasts()
+    assert device.widths[-1] == "wide"
+
+
+def test_reading_ahead_overflows_no_copy_of_a_stream(tmp_path, monkeypatch):
+    monkeypatch.setattr(json_lines, "_MAXIMUM_COPIED_SAMPLE_COUNT", 100)
+    monkeypatch.setattr(json_lines, "MAXIMUM_LINE_LENGTH", 2_000)
+    device = SampleStreamDevice(tmp_path)
+    copy = (stream := device.open_source()).create_copy()
+    device.open_source = lambda: stream
+    device.start_first_agent()
+    device.add_rows([LOW] * 200, is_polled=False)
+    sample_count = 0
+    for _ in range(5):
+        device.host.write_forecasts()
+        sample_count += len(copy.read_samples())
+    assert sample_count == 200

@@ -42,6 +42,7 @@ from sparsefed.units import SECONDS_PER_DAY
 _POLL_INTERVAL_SECONDS = 0.5
 _IDLE_POLL_SECONDS = 1.0  # Between two polls of an agent that waits for its next contact.
 _POLL_TOLERANCE_SECONDS = 0.1
+_READ_AHEAD_SECONDS = 0.5  # The hook is polled between two such periods.
 _CALIBRATION_TIME_SHARE = 0.5
 _FLEET_THRESHOLD_SECONDS = 2 * SECONDS_PER_DAY  # An older one no longer holds the false alarm rate.
 
@@ -52,7 +53,7 @@ class ForecastHost(Host):
     `telemetry` is a CSV file or a source of samples.
     The device is busy while `busy_path` exists. Only the constructor and `load_state` raise errors.
     With `is_reopened`, a fault of the telemetry file is reported as it is while the agent runs.
-    From the end of the first backlog until `save_state`, `sampler` covers each late `poll`.
+    From the first `poll` until `save_state`, `sampler` covers each late `poll`.
     """
 
     def __init__(
@@ -72,6 +73,7 @@ class ForecastHost(Host):
         self._sampler = sampler or Sampler()
         self._lock = self._sampler.lock
         self._read_deadline = math.inf  # From this uptime on, the sampler's thread reads.
+        self._has_unread_input = False
         self._config = config = ForecasterConfig.from_manifest(agent.manifest)
         self._fault_log = FaultLog(self.get_uptime, model_name)
         row_source = open_row_source(telemetry, read_options, config.columns, agent.storage, self)
@@ -224,10 +226,12 @@ class ForecastHost(Host):
     def write_forecasts(self) -> None:
         with self._lock, self._record_errors(DeviceFault.INVALID_FILE, "read the telemetry"):
             self.source.poll()
+            self._has_unread_input = False
+            if self.source.has_backlog:
+                self._read_ahead()
             seconds = min(_IDLE_POLL_SECONDS, self._maximum_sleep_seconds)
             self._read_deadline = self.get_uptime() + seconds + _POLL_TOLERANCE_SECONDS
-            if not self.source.has_backlog:
-                self._sampler.add_callback(self._take_samples)
+            self._sampler.add_callback(self._take_samples)
         if self.get_uptime() > self._threshold_expiry_uptime:
             self.stream.fleet_threshold = None
         forecasts = []
@@ -243,22 +247,23 @@ class ForecastHost(Host):
                 widths = control.record_rows(self.source, forecasts, self._config.horizon_steps)
                 for record, width in zip(records, widths, strict=True):
                     record["width"] = width
-                self._poll_hook(control, self.source.has_backlog)
+                self._poll_hook(control)
         with self._record_errors(DeviceFault.OUTPUT, "write a forecast"):
             for record in records:
                 line = json.dumps(record) + "\n"
                 if self._file is not None:
                     self._file.set_line(self._model_name, line)
                 self._output.write(line)
-            if forecasts:
-                self._surge_counter.record_forecasts(self.source.get_telemetry(), forecasts)
-                self._impact_counter.record_lines(self.source.get_telemetry(), records)
         with self._record_errors(DeviceFault.OUTPUT, "write the forecast file"):
             if self._file is not None:
                 self._file.save_lines()
         with self._record_errors(DeviceFault.OUTPUT, "write forecasts to standard output"):
             self._output.flush()
-        with self._lock:
+        with self._lock:  # The sampler's thread must not commit the counts without their rows.
+            if forecasts:
+                with self._record_errors(DeviceFault.OUTPUT, "count a forecast"):
+                    self._surge_counter.record_forecasts(self.source.get_telemetry(), forecasts)
+                    self._impact_counter.record_lines(self.source.get_telemetry(), records)
             self.source.confirm_forecasts()
         if forecasts and self._model.is_training:
             trim_agent_heap()
@@ -267,19 +272,27 @@ class ForecastHost(Host):
         """Runs on the sampler's thread. New rows stay pending until the next `poll`."""
         if self.get_uptime() < self._read_deadline:
             return
-        has_backlog = False
         with self._record_errors(DeviceFault.INVALID_FILE, "read the telemetry"):
-            # Only a read without input shows that the newest sample has been read.
-            has_backlog = self.source.read_ahead() and self.source.read_ahead()
+            self._read_ahead()
         if (control := self._width_control) is not None:
             with self._record_errors(DeviceFault.HOOK, "set the width"):
                 control.set_widening(self._widening_file.get_widening())
-                if not has_backlog:
-                    control.record_present_load(self.source)
-                self._poll_hook(control, has_backlog)
+                control.record_present_load(self.source)
+                self._poll_hook(control)
 
-    def _poll_hook(self, control: WidthControl, has_backlog: bool) -> None:
-        if error := control.poll_hook(has_backlog):
+    def _read_ahead(self) -> None:
+        """Read toward the newest sample. Only a read without input shows that it has been read."""
+        deadline, self._has_unread_input = self.get_uptime() + _READ_AHEAD_SECONDS, False
+        while self.source.can_read_ahead and self.get_uptime() < deadline:
+            if not self.source.read_ahead():
+                return
+            if self._width_control is not None:
+                self._width_control.record_present_load(self.source)
+        self._has_unread_input = True
+
+    def _poll_hook(self, control: WidthControl) -> None:
+        has_backlog = self._has_unread_input or self.source.has_backlog
+        if error := control.poll_hook(has_backlog, self._has_unread_input):
             self._fault_log.record_fault(DeviceFault.HOOK, error, error)
 
     @contextmanager

@@ -2,8 +2,8 @@
 
 Theory of operation. `poll` commits the source's new rows, and makes the oldest pending ones due.
 The telemetry then ends with the last due row, so a backlog that spans a clock step is forecast in
-parts, each on its own grid. `confirm_forecasts` commits that they are written. The source is not
-read during a backlog.
+parts, each on its own grid. `confirm_forecasts` commits that they are written. During a backlog,
+`read_ahead` adds pending rows, so that the present load does not wait for the forecasts.
 """
 
 from pathlib import Path
@@ -16,10 +16,10 @@ from sparsefed.device.host import Host
 from sparsefed.device.state.storage import StateStorage
 from sparsefed.forecasting.bounds import limit_to_recorded_range
 from sparsefed.forecasting.cleaning.cleaner import CleanedTelemetry, clean_telemetry
-from sparsefed.forecasting.features import Floats
+from sparsefed.forecasting.features import HISTORY_ROW_COUNT, Floats
 from sparsefed.protocol.faults import DeviceFault
 from sparsefed.samples.csv_rows import CsvRows
-from sparsefed.samples.row_log import Doubles, RowLog, get_history_capacity
+from sparsefed.samples.row_log import MAXIMUM_DUE_ROW_COUNT, Doubles, RowLog, get_history_capacity
 from sparsefed.samples.row_source import RowSource
 from sparsefed.samples.sample import DEFAULT_INTERVAL_SECONDS, SampleSource, Schema
 from sparsefed.samples.sampled_rows import SampledRows
@@ -29,7 +29,7 @@ from sparsefed.telemetry.importer import describe_negative_target
 from sparsefed.telemetry.measurements import Telemetry
 from sparsefed.telemetry.read_options import ReadOptions, format_fault
 
-_MAXIMUM_DUE_ROW_COUNT = 64  # Limits the memory and the time of one poll.
+_MAXIMUM_PENDING_ROW_COUNT = 2 * HISTORY_ROW_COUNT  # Limits the memory of `read_ahead`.
 _CHECKED_ROW_COUNT = 288
 _FILE_FAULT_KINDS = {
     FileFault.WRONG_DATES: DeviceFault.WRONG_DATES,
@@ -120,6 +120,12 @@ class RowFeed:
         """Whether pending rows follow the due ones."""
         return bool(self.row_source.interval_seconds) and self._log.pending_count > self._due_count
 
+    @property
+    def can_read_ahead(self) -> bool:
+        if isinstance(self.row_source, SampledRows) and self.row_source.has_lagging_copy():
+            return False
+        return self._log.pending_count < _MAXIMUM_PENDING_ROW_COUNT
+
     def get_telemetry(self) -> Telemetry:
         """Return the same rows until the next `poll`, so that all readers agree on row indices."""
         return self._cleaned.telemetry
@@ -148,7 +154,8 @@ class RowFeed:
 
     def read_ahead(self) -> bool:
         """Read without changing the due rows. Return whether there was any input."""
-        has_input = self.row_source.read_rows()
+        if has_input := self.row_source.read_rows():
+            self._commit_rows()
         self._record_file_faults()
         return has_input
 
@@ -250,7 +257,7 @@ class RowFeed:
 
 def _count_due_rows(times: Doubles, interval: float) -> int:
     """Return how many of the pending `times` have their own rows on the grid of the last one."""
-    times = times[:_MAXIMUM_DUE_ROW_COUNT]
+    times = times[:MAXIMUM_DUE_ROW_COUNT]
     is_following = np.diff(times) >= 0.75 * interval
     is_following &= times[1:] - times[:1] < get_history_capacity(interval) * interval / 2
     return min(len(times), 1 + int(is_following.cumprod().sum()))

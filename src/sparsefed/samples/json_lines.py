@@ -108,6 +108,11 @@ class SampleStream(_JsonLinesSource):
         copy.samples += self._last_samples
         return copy
 
+    def has_lagging_copy(self) -> bool:
+        # A full copy has no reader.
+        limit = _MAXIMUM_COPIED_SAMPLE_COUNT
+        return any(limit / 2 < len(copy.samples) < limit for copy in self._copies)
+
     def read_samples(self) -> list[Sample]:
         samples = self._last_samples = super().read_samples()
         for copy in self._copies:

@@ -7,6 +7,7 @@ forecast in one record, so a restart neither repeats nor skips a row.
 A commit goes to flash once it covers an hour of rows. Until then it replaces the journal, which is
 in memory: a kill loses nothing, and a power loss less than an hour. After a power loss, the
 source reads that hour again if it can. Those rows may have had their forecast, and get none.
+The progress through a backlog goes to flash at the same pace, so its other rows stay pending.
 
 A row expires only by both its date and the number of later rows, so a wrong clock cannot erase it.
 The log keeps the columns of a replaced model. A column that was read with other options is kept
@@ -42,6 +43,8 @@ from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
 
 HISTORY_FILE_NAME = "history"
 SAVE_INTERVAL_SECONDS = SECONDS_PER_HOUR
+MAXIMUM_DUE_ROW_COUNT = 64
+"""The forecasts between two commits. It also limits the memory and the time of one poll."""
 
 _KEPT_SECONDS = 28 * SECONDS_PER_DAY
 _COMPACTION_FACTOR = 1.25
@@ -87,6 +90,7 @@ class RowLog:
         self._log_id, self._counter_seconds = os.urandom(8), 0.0
         # The state on flash: its commit's number, its rows, and those that are still the same.
         self._commit_number = self._saved_count = self._unchanged_count = 0
+        self._saved_backlog_count = 0  # The pending rows on flash.
         self._is_loaded = self._can_append = self._is_open = False
         self._failed_count: int | None = None  # Of the rows at the last storage error.
         self._load_rows()
@@ -167,11 +171,16 @@ class RowLog:
         self._load_rows()
         if not len(self._rows):
             return
-        is_current = _find_current_rows(self._rows["time"], interval)
+        # The oldest pending row needs its whole history.
+        is_current = np.ones(len(self._rows), np.bool_)
+        used = slice(max(len(self._rows) - self.pending_count, 0) + 1)
+        is_current[used] = _find_current_rows(self._rows["time"][used], interval)
         if len(self._rows) > _COMPACTION_FACTOR * is_current.sum():
             self._rows, self._can_append = self._rows[is_current], False
-            self.pending_count = min(self.pending_count, len(self._rows))
-        is_due = (len(self._rows) - self._saved_count) * interval >= SAVE_INTERVAL_SECONDS
+        unsaved_count = len(self._rows) - self._saved_count
+        if self._saved_backlog_count > _count_uncertain_rows(interval):
+            unsaved_count += max(self._saved_backlog_count - self.pending_count, 0)
+        is_due = unsaved_count * interval >= SAVE_INTERVAL_SECONDS
         # A source may commit each second, but failing flash gets one attempt for each row.
         if not self._is_loaded or (self._failed_count == len(self._rows) and not is_final):
             return
@@ -213,6 +222,7 @@ class RowLog:
             write_state(self._storage, HISTORY_FILE_NAME, record, [frame], ROW_LOG_FORMAT_VERSION)
         self._commit_number += 1
         self._saved_count = self._unchanged_count = len(self._rows)
+        self._saved_backlog_count = self.pending_count
         self._can_append, self._failed_count, self._is_open = True, None, not is_final
 
     def _create_record(self) -> _HistoryRecord:
@@ -254,6 +264,7 @@ class RowLog:
                 data += frame
         self._log_id, self._commit_number = record.log_id or self._log_id, last.number
         self._saved_count = self._unchanged_count = len(data) // row_type.itemsize
+        self._saved_backlog_count = last.pending_count
         journaled = self._journal.read(self._log_id)
         if journaled and journaled.number == last.number + 1:
             data[journaled.kept_count * row_type.itemsize :], last = journaled.rows, journaled
@@ -278,7 +289,9 @@ class RowLog:
         if last.is_final or (journaled and journaled.number <= self._commit_number + 1):
             self.pending_count, self._is_open = last.pending_count, not last.is_final
         else:
-            self.recovered_seconds = SAVE_INTERVAL_SECONDS
+            interval = estimate_interval(rows["time"])[0] or DEFAULT_INTERVAL_SECONDS
+            self.pending_count = max(last.pending_count - _count_uncertain_rows(interval), 0)
+            self.recovered_seconds = 0 if self.pending_count else SAVE_INTERVAL_SECONDS
 
     def _rename_columns(self, record: _HistoryRecord) -> tuple[str, ...]:
         """Append its checksum to the name of each column that was read with other options."""
@@ -306,6 +319,11 @@ def estimate_interval(times: Doubles) -> tuple[float, bool]:
     times = np.append(0, steps[(steps > 0) & (steps < _KEPT_SECONDS)].cumsum())
     interval = time_grid.estimate_interval(times) if len(times) > 1 else 0.0
     return interval, time_grid.is_confirmed(times, interval)
+
+
+def _count_uncertain_rows(interval: float) -> int:
+    """Return how many of the pending rows on flash may have had their forecast."""
+    return round(SAVE_INTERVAL_SECONDS / interval) + MAXIMUM_DUE_ROW_COUNT
 
 
 def _compute_checksum(options: ReadOptions, column: str) -> int:

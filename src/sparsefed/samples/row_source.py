@@ -77,10 +77,9 @@ class RowSource(ABC):
     def read_rows(self) -> bool:
         """Append the rows that are available, or a part. Return whether there was any input."""
 
-    def pop_loads(self, end_time: float) -> Doubles:
-        """Return the time and the value of each new load before the first one after `end_time`."""
-        count = int((self._loads[:, 0] <= end_time).cumprod().sum())
-        loads, self._loads = self._loads[:count], self._loads[count:]
+    def pop_loads(self) -> Doubles:
+        """Return the time and the value of each new load."""
+        loads, self._loads = self._loads, np.empty((0, 2))
         return loads
 
     def list_row_times(self, row_count: int) -> Doubles:

@@ -56,6 +56,10 @@ class SampleSource(ABC):
     def check_columns(self, columns: tuple[str, ...]) -> None:  # noqa: B027
         """Raise InputError if no sample can ever have the target `columns[0]`."""
 
+    def has_lagging_copy(self) -> bool:
+        """Return whether many more reads would overflow the buffer of another model's source."""
+        return False
+
     def read_newest_samples(self) -> list[Sample]:
         """Return the last samples of a source with a past, without changing its position."""
         return []

@@ -123,6 +123,9 @@ class SampledRows(RowSource):
                 f"{self.name} has no recent value in the column {columns[0]!r}, {others}"
             )
 
+    def has_lagging_copy(self) -> bool:
+        return self._source.has_lagging_copy()
+
     def read_rows(self) -> bool:
         samples, state = self._source.read_samples(), self._state
         self.faults = dict(self._source.faults)
