@@ -12,7 +12,6 @@ was in the directory of the other ID, which it keeps.
 
 **Cost.** While such a directory exists, each opening of the model reads its state too.
 
-**Still open.** The residual stays unused in the inactive directory, also after a `remove-model` of the restored ID. A takeover would be right after a new
-`add-model`, but a restored record could supersede the residual, and an announcement does not tell the two apart.
+The residual needed [another fix](reissued-model-id-loses-residual.md).
 
-**Tests.** `test_version_number_outlasts_a_restore_to_an_id_that_was_removed` in `tests/models/test_inactive_state.py`, and the expected failure after it.
+**Tests.** `test_version_number_outlasts_a_restore_to_an_id_that_was_removed` in `tests/models/test_inactive_state.py`.

@@ -145,10 +145,29 @@ def test_version_number_outlasts_a_restore_to_an_id_that_was_removed(
     assert read_state(device)[1] == restored_version
 
 
-@pytest.mark.xfail(strict=True, reason="the device takes the new model for the removed one")
 def test_residual_continues_in_a_model_that_gets_a_removed_id_after_a_restore(create_fleet):
     fleet = create_fleet()
     device = fleet.add_device(second=DriftTrainer)
     state = restore_after_a_second_addition(fleet, device, has_model_in_backup=False)
 
     assert_state_continues(fleet, device, state)
+    assert get_added_directory(device).name == "1-second"
+
+
+def test_state_that_a_restored_record_would_supersede_stays_until_the_removal(create_fleet):
+    fleet = create_fleet()
+    device = fleet.add_device(second=DriftTrainer)
+    fleet.add_model("second", 0.5)
+    fleet.run_hours(4)
+    path, parent_directory = create_backup(fleet), get_added_directory(device).parent
+    fleet.read_output("remove-model", "second")
+    fleet.add_model("second", 0.5)
+    fleet.run_hours(2)
+
+    restore_cluster(fleet, path)
+    fleet.run_hours(3)
+    assert sorted(item.name for item in parent_directory.iterdir()) == ["1-second", "2-second"]
+
+    fleet.read_output("remove-model", "second")
+    fleet.run_hours(2)
+    assert list(parent_directory.iterdir()) == []

@@ -68,6 +68,8 @@ class _ModelList:
     whose state the device has deleted."""
     removals: tuple[RemovedModel, ...] = ()
     """The last ones that replies have reported. None applies to an announced model."""
+    epoch_id: int = 0
+    """The default model's, when the list was saved."""
 
 
 @dataclass(slots=True)
@@ -102,6 +104,8 @@ class ModelGroup(Peers):
         self._list = _ModelList()
         self._is_list_loaded = self._is_list_lost = False
         self._inactive_ids: tuple[int, ...] = ()
+        self._resumed_model: AnnouncedModel | None = None
+        """Its next opening replaces its new state with that of another ID."""
         self._update_uptime = -math.inf
         """When the open models must next be compared with the announced ones."""
         self._default = self._current = _Task(None)
@@ -158,7 +162,9 @@ class ModelGroup(Peers):
             announced = models if reply.models is None else reply.models
             known = {(item.model_id, item.name) for item in models if item.model_id not in new_ids}
             new_ids = tuple(m.model_id for m in announced if (m.model_id, m.name) not in known)
-            model_list = _ModelList(announced, new_ids, self._merge_removals(reply.removed_models))
+            epoch_id = (reply.identity or self._agent.head.get_identity()).epoch_id
+            removals = reply.removed_models + self._list_implied_removals(reply, epoch_id)
+            model_list = _ModelList(announced, new_ids, self._merge_removals(removals), epoch_id)
             if reply.models is not None or model_list != self._list:
                 with suppress(OSError):  # The next reply then repeats both.
                     self._save_list(model_list)
@@ -167,6 +173,9 @@ class ModelGroup(Peers):
             new_ids = tuple(set(new_ids) - {reply.model_id})
             with suppress(OSError):
                 self._save_list(dataclasses.replace(self._list, new_ids=new_ids))
+        elif (model := self._current.model) and self._can_resume_earlier_state(model, reply):
+            self._resumed_model = model.announcement
+            raise ModelReplaced
 
     def has_new_state(self) -> bool:
         return self._current.model_id in self._list.new_ids
@@ -198,6 +207,30 @@ class ModelGroup(Peers):
         if self._current is default or default.runner is None:
             return False
         return self._host.get_uptime() > max(default.runner.latest_contact, default.resume_uptime)
+
+    def _can_resume_earlier_state(self, model: AddedModel, reply: Reply) -> bool:
+        """A removed ID starts anew, until its record proves to have no update to supersede."""
+        if reply.identity is None or reply.sequence or model.agent.updates.sequence:
+            return False
+        assert self._directory is not None
+        inactive = InactiveState(self._directory, self._list.models, self._list.removals)
+        return inactive.has_earlier_state(model.announcement, reply.identity.model_digest)
+
+    def _list_implied_removals(self, reply: Reply, epoch_id: int) -> tuple[RemovedModel, ...]:
+        """Return the other IDs of each name that was removed, and not lost by a restore."""
+        if self._directory is None or epoch_id != self._list.epoch_id:
+            return ()
+        names = {
+            model.name
+            for model in self._list.models
+            if any(removal.matches_model(model) for removal in reply.removed_models)
+        }
+        inactive = InactiveState(self._directory, self._list.models, ())
+        return tuple(
+            RemovedModel(model.model_id, compute_name_checksum(model.name))
+            for model in (inactive.list_models() if names else ())
+            if model.name in names
+        )
 
     def _merge_removals(self, reported: tuple[RemovedModel, ...]) -> tuple[RemovedModel, ...]:
         """Drop the saved removals that a restore has undone, so that they delete no new state."""
@@ -302,6 +335,9 @@ class ModelGroup(Peers):
             return
         gc.collect()  # A closed model has reference cycles, and large arrays.
         try:
+            if announcement == self._resumed_model:
+                self._resumed_model = None
+                inactive.replace_new_state(announcement, credential)
             inactive.reactivate_model(announcement)
             inactive.continue_version_number(announcement, credential)
             observer = provider.create_observer(announcement)

@@ -54,21 +54,28 @@ class InactiveState:
         # A restore that brings back a removed model also brings back its sequence numbers.
         if path.exists() or self._is_removed(model):
             return
-        for other in self.list_models():
-            if other.name == model.name and not self._is_removed(other):
-                get_state_directory(self._directory, other).rename(path)
-                sync_parent_directory(path)
-                return
+        if other := self._find_earlier_model(model):
+            get_state_directory(self._directory, other).rename(path)
+            sync_parent_directory(path)
+
+    def has_earlier_state(self, model: AnnouncedModel, model_digest: bytes) -> bool:
+        """Return whether the name of `model` has a state of `model_digest`. Raise OSError."""
+        other = self._find_earlier_model(model)
+        return other is not None and self._load_epochs(other).record.model_digest == model_digest
+
+    def replace_new_state(self, model: AnnouncedModel, credential: Credential) -> None:
+        """Give a closed `model` without an update the earlier state of its name. Raise OSError."""
+        if other := self._find_earlier_model(model):
+            self._raise_version(other, self.read_next_version(model, credential), credential)
+            delete_state_directory(path := get_state_directory(self._directory, model))
+            get_state_directory(self._directory, other).rename(path)
+            sync_parent_directory(path)
 
     def continue_version_number(self, model: AnnouncedModel, credential: Credential) -> None:
         """Raise the version of `model` above those of its name under other IDs. Raise OSError."""
         others = (other for other in self.list_models() if other.name == model.name)
         version = max((self.read_next_version(other, credential) for other in others), default=0)
-        if version and 0 < self.read_next_version(model, credential) < version:
-            storage = DirectoryStorage(get_state_directory(self._directory, model))
-            epochs = EpochStore(storage, Observer())
-            epochs.load()
-            epochs.set_version_offset(version)
+        self._raise_version(model, version, credential)
 
     def read_next_version(self, model: AnnouncedModel, credential: Credential) -> int:
         """Return `Agent.get_next_version` of a closed `model`, or 0 if its files are unusable."""
@@ -86,6 +93,20 @@ class InactiveState:
         matches = filter(None, (_DIRECTORY_NAME.fullmatch(path.name) for path in paths))
         models = (AnnouncedModel(int(match[1]), match[2], 0) for match in matches)
         return sorted(models, key=lambda model: model.model_id, reverse=True)
+
+    def _find_earlier_model(self, model: AnnouncedModel) -> AnnouncedModel | None:
+        others = (other for other in self.list_models() if other.name == model.name)
+        return next((other for other in others if not self._is_removed(other)), None)
+
+    def _raise_version(self, model: AnnouncedModel, version: int, credential: Credential) -> None:
+        if version and 0 < self.read_next_version(model, credential) < version:
+            self._load_epochs(model).set_version_offset(version)
+
+    def _load_epochs(self, model: AnnouncedModel) -> EpochStore:
+        storage = DirectoryStorage(get_state_directory(self._directory, model))
+        epochs = EpochStore(storage, Observer())
+        epochs.load()
+        return epochs
 
     def _is_removed(self, model: AnnouncedModel) -> bool:
         return any(removal.matches_model(model) for removal in self._removed)
