@@ -88,15 +88,23 @@ def test_replacement_without_a_key_revokes_the_unit_of_a_newer_backup(cluster, t
     assert list_valid_devices(cluster) == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an erased ID has no record")
-def test_replacement_of_an_erased_device_revokes_the_unit_of_a_newer_backup(cluster, tmp_path):
-    cluster.read_output("revoke", "--device=a", "--erase")
-    options = "--device=a", "--site=Oslo", "--tier=128", "--replace-revoked", "--output-directory"
+@pytest.mark.parametrize("is_erased", [False, True])
+def test_replacement_without_a_record_revokes_the_unit_of_a_newer_backup(
+    cluster, tmp_path, is_erased
+):
+    """The older backup lacks `b`."""
+    provision_unit(cluster, "b", "c" * 32)
+    device = "--device=a" if is_erased else "--device=b"
+    cluster.read_output("revoke", device, *["--erase"][:is_erased])
+    options = device, "--site=Oslo", "--tier=128", "--replace-revoked", "--output-directory"
     cluster.read_output("enroll", *options, tmp_path / "first")
     cluster.read_output("backup", "--output", path := tmp_path / "newest")
     restore_backup(cluster, tmp_path / "older")
     cluster.read_output("enroll", *options, tmp_path / "second")
+    cluster.read_output("backup", "--output", tmp_path / "last")
 
     restore_backup(cluster, path)
 
-    assert list_valid_devices(cluster) == {}
+    assert device[-1] not in list_valid_devices(cluster)
+    restore_backup(cluster, tmp_path / "last")
+    assert device[-1] in list_valid_devices(cluster)

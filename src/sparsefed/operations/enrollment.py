@@ -340,7 +340,13 @@ class Registrar:
         epoch_id = results.get_result(context.model.epoch).epoch_id
         secrets = results.get_result(SECRETS_QUERY)
         batch = _EnrollmentBatch(
-            view, epoch_id, secrets, revoked_digests, request.sharing, self._placements
+            view,
+            epoch_id,
+            secrets,
+            revoked_digests,
+            request.sharing,
+            self._placements,
+            self._revocations,
         )
         for count, row in enumerate(rows, 1):
             batch.add_row(row, known.get(row.device_id), request)
@@ -396,7 +402,9 @@ class _EnrollmentBatch:
         revoked_digests: Collection[bytes | None],
         sharing: Sharing | None,
         placements: PlacementIndex,
+        recorded: RevocationIndex,
     ) -> None:
+        self._recorded = recorded
         self._sharing = sharing
         self._placements = placements
         self._serial = create_serial(placements.last_serial)
@@ -473,10 +481,8 @@ class _EnrollmentBatch:
         if device is None or device.record.enrollment.revoked:
             if device is None or request.replace_revoked:
                 self._add_new_device(row, key_digest, device, request.rename_sites)
-                if device and self._epoch_id:
-                    # Another backup may have a valid unit under this ID, which is replaced too.
-                    item = Revocation.from_record(device.number, device.record, self._epoch_id)
-                    self._revocations.append(replace(item, successor_key_digest=key_digest))
+                if request.replace_revoked and self._epoch_id:
+                    self._revoke_other_successors(row.device_id, device, key_digest)
             elif key_digest and device.record.enrollment.factory_key_digest is None:
                 # A repeat of the row would otherwise give the unit's key to its replacement.
                 skipped = device.record.replace_enrollment(factory_key_digest=key_digest)
@@ -488,6 +494,21 @@ class _EnrollmentBatch:
         elif not (may_be_revoked_key and device.record.enrollment.factory_key_digest is None):
             key_digest = key_digest or device.record.enrollment.factory_key_digest
             self._add_known_device(row, device, key_digest, request.rename_sites)
+
+    def _revoke_other_successors(
+        self, device_id: str, device: StoredDevice | None, key_digest: bytes | None
+    ) -> None:
+        """Another backup may have a valid unit under `device_id`, which is replaced too.
+
+        After an erasure or a restore, the revoked `device` can have no record under that ID.
+        """
+        if device:
+            item: Revocation | None = Revocation.from_record(device.number, device.record)
+        else:
+            item = self._recorded.find_revocation(device_id)
+        if item:
+            item = replace(item, epoch_id=self._epoch_id, successor_key_digest=key_digest)
+            self._revocations.append(item)
 
     def _add_new_device(
         self,

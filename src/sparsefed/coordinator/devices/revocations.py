@@ -85,7 +85,9 @@ class RevocationIndex:
     """The device IDs and the factory keys of some revocations."""
 
     def __init__(self, revocations: Collection[Revocation] = ()) -> None:
-        self.device_ids = frozenset(item.device_id for item in revocations)
+        ordered = sorted(revocations, key=lambda item: item.enrollment)
+        self._last_revocations = {item.device_id: item for item in ordered}
+        self.device_ids = self._last_revocations.keys()
         self.units = frozenset((item.device_id, item.factory_key_digest) for item in revocations)
         self.key_digests = frozenset(digest for _, digest in self.units if digest)
         self.unknown_key_ids = frozenset(
@@ -95,6 +97,13 @@ class RevocationIndex:
         for item in revocations:
             if is_pseudonym(item.device_id):
                 self._erased.setdefault(item.device_id, []).append(item)
+
+    def find_revocation(self, device_id: str) -> Revocation | None:
+        """Return that of the highest number with `device_id`, or with its pseudonym."""
+        item = self._last_revocations.get(device_id)
+        if item is None and self._erased:
+            return self._last_revocations.get(compute_pseudonym(device_id))
+        return item
 
     def find_erased(self, device_ids: Iterable[str]) -> list[Revocation]:
         """Return the revocations that have the pseudonym of one of `device_ids`, with that ID."""
