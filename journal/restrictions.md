@@ -30,8 +30,8 @@ those of its device.
 
 **Serials** are the wall clock in microseconds, or one more than the highest known serial. The clock matters only between two clusters that lack each other's pages.
 
-**Upgrade.** `site-budgets.json` becomes entries with the serial 0, and is deleted. The first start also records the settings that are in force. It records no
-placements, so a device that 0.4.0 has moved has its old site in an earlier backup.
+**Upgrade.** `site-budgets.json` becomes entries with the serial 0, and is deleted. The first start also records the settings that are in force. A scan then
+[records the placements](bugs/upgrade-records-no-placements.md).
 
-**Limits.** A node adds its pages when it starts. If the only directory with a restriction is that of a node that starts after the restore, the restriction applies
-from the next restore on, as a revocation does.
+**Limits.** A node adds its pages when it starts. If the only directory with a restriction is that of a node that starts after the restore, the restriction
+[applies from then on](bugs/late-node-restrictions-not-applied.md).

@@ -17,4 +17,16 @@ every overlap for open, and the correction would add 57 years to it. Storing clu
 in UTC, so a wrong step past it ends it until `--overlap-only`. That is still open, with an expected failure: such a step looks like the correction
 of a clock that was behind. Moving the overlap, or reopening it at the step back, would then accept a retired secret after its end.
 
+**No fix exists for that.** Let an overlap from a backup end at the Unix time E. The nodes' wall clocks show T < E, step forward by X to beyond E, and step back by X.
+
+| History | True time after the second step | Right answer |
+|---|---|---|
+| The clocks were right, were set wrongly, and were corrected | T | Accept the retired secret |
+| The clocks were behind by X, were corrected, and fell back, as with a dead battery or a wrong time server | T + X | Refuse it: its overlap has ended |
+
+Both give the nodes the same readings of every clock, the same backup and the same directory. The backup's own time only bounds the true time from below, and
+both histories satisfy that. Devices could tell, but whoever has a leaked secret could then claim the date. So one history gets the wrong answer, and the choice
+is the one that an operator can undo. An overlap that this cluster has set has no such pair, because its remaining duration is known from the uptimes. Attaching a
+carried one after an hour of steady clocks was considered: a cluster that is behind for that hour would then extend a leaked secret by its whole error.
+
 **Test.** `tests/coordinator/test_clock_steps.py`.

@@ -9,7 +9,7 @@ from sparsefed.budget.settings import get_default_daily_bytes
 from sparsefed.budget.sites import SiteSettings
 from sparsefed.cli.main import main
 from sparsefed.cluster.config.cluster_config import load_config
-from sparsefed.cluster.config.revocation_files import load_pages, save_pages
+from sparsefed.cluster.config.revocation_files import load_pages
 from sparsefed.coordinator.fleet.keys import SITES_KEY
 from sparsefed.coordinator.fleet.records import Sites
 from sparsefed.coordinator.state.records import encode_value
@@ -277,20 +277,3 @@ def test_automatic_budget_of_a_later_model_is_recorded_in_bytes(cluster, tmp_pat
 
     expected_bytes = get_default_daily_bytes(smaller.parameter_count)
     assert cluster.client.get_status().plan.daily_bytes == expected_bytes
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a restore applies the pages")
-def test_restriction_of_a_node_that_starts_after_the_restore_applies(cluster, path, tmp_path):
-    update_site(cluster.client, "Oslo", **STRICT_FIELDS)
-    wait_for_node_directory(cluster)
-    late = copy_directory(cluster, tmp_path / "late")
-    delete_node_pages(cluster)
-    lose_all_disks(cluster)
-    cluster.read_output("restore", path)
-
-    cluster.cluster.stop()
-    save_pages(cluster.config, load_pages(load_config(late)))
-    cluster.cluster.start()
-    cluster.cluster.wait_until_ready()
-
-    assert cluster.client.get_status().sites == {"Oslo": SiteSettings(**STRICT_FIELDS)}

@@ -1,5 +1,6 @@
 """Merging the recorded restrictions, and applying them to a backup's settings."""
 
+import asyncio
 import itertools
 import random
 from types import SimpleNamespace
@@ -11,7 +12,11 @@ from msgspec.structs import replace
 from sparsefed.budget.sites import SiteSettings
 from sparsefed.cluster.config.revocation_files import load_pages
 from sparsefed.cluster.rotation import revocation_sync
-from sparsefed.cluster.rotation.revocation_sync import PageSaver, record_earlier_settings
+from sparsefed.cluster.rotation.revocation_sync import (
+    PageSaver,
+    maintain_revocation_files,
+    record_earlier_settings,
+)
 from sparsefed.coordinator.devices.restrictions import (
     PlacementIndex,
     SettingEntry,
@@ -28,6 +33,7 @@ from sparsefed.coordinator.state.view import read_view
 from sparsefed.operations.backup.sites import restore_sites
 from sparsefed.operations.connection import LAST_CHANGE_HEADER
 from tests.support.coordinator_harness import CoordinatorHarness
+from tests.support.polling import wait_until
 
 
 @pytest.fixture
@@ -107,16 +113,24 @@ async def test_settings_of_an_earlier_release_are_recorded_once(context):
     assert await read_pages(context.metadata) == pages
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an upgrade records no placement")
-async def test_device_sharing_of_an_earlier_release_is_recorded(context):
+@pytest.mark.parametrize(
+    "fields", [{"shares_nothing": True}, {"site": "Lima", "location_digest": bytes(16)}]
+)
+async def test_placement_of_an_earlier_release_is_recorded(context, tmp_path, fields):
     (device,) = await context.devices.read_devices([0])
-    record = device.record.replace_enrollment(shares_nothing=True)
+    record = device.record.replace_enrollment(**fields)
     await context.devices.write_records([device._replace(record=record)], Transaction())
 
     await record_earlier_settings(context)
+    config = SimpleNamespace(directory=tmp_path)
+    task = asyncio.create_task(maintain_revocation_files(config, context))
+    try:
+        await asyncio.to_thread(wait_until, lambda: PlacementIndex(load_pages(config)).last_serial)
+    finally:
+        task.cancel()
 
-    index = PlacementIndex(await read_pages(context.metadata))
-    assert index.find_placement(record.enrollment.device_id) is not None
+    (placement,) = PlacementIndex(load_pages(config)).list_placements()
+    assert placement.apply_to_record(device.record) == record
 
 
 @pytest.mark.parametrize(

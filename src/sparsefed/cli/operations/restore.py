@@ -35,7 +35,7 @@ Lost: all later updates, versions, enrollments and settings, every named token, 
 revocations and restrictions that no configuration directory has recorded.
 Configure again what you did not pass to this command, enroll later devices again, and create
 the named tokens again with 'sparsefed token create'.
-Repeat each later move and each --sharing none of a device that release 0.4.0 has stored.
+If the lost disks had release 0.4.0, repeat each later move and --sharing none of a device.
 Devices are locked out if this configuration directory lacks a later rotation:
   of the certificates: all that have connected or enrolled since, even with a factory key;
   of the cluster secret: those of them without a factory key.

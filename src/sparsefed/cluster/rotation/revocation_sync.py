@@ -10,11 +10,18 @@ from aiohttp.typedefs import Handler
 from sparsefed.cluster.config.cluster_config import ClusterConfig
 from sparsefed.cluster.config.revocation_files import list_page_paths, load_page, save_pages
 from sparsefed.cluster.config.site_budget_file import convert_site_budget_file
+from sparsefed.cluster.rotation.late_restrictions import (
+    LATE_MARKER_KEY,
+    LatePageDetector,
+    apply_late_restrictions,
+)
 from sparsefed.coordinator.devices.restrictions import (
     FLEET_SETTING_NAMES,
     SITE_SETTING_NAMES,
+    Placement,
     SettingEntry,
     create_serial,
+    encode_placement_pages,
     encode_setting_pages,
     list_site_entries,
     select_fleet_values,
@@ -29,20 +36,25 @@ from sparsefed.coordinator.devices.revocations import (
 )
 from sparsefed.coordinator.devices.store import DeviceStore
 from sparsefed.coordinator.devices.summary_row import REVOKED
+from sparsefed.coordinator.fleet.store import FleetStore
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.errors import InputError
 from sparsefed.operations.change_guard import IS_CHANGE_WITHOUT_HEADER
 from sparsefed.operations.connection import LAST_CHANGE_HEADER
 from sparsefed.storage.hedging import discard_outcome
-from sparsefed.storage.metadata import Entry, MetadataStore
+from sparsefed.storage.metadata import Entry, MetadataStore, get_key_range
 from sparsefed.storage.watches import repeat_on_change
 
 _SCAN_KEY = "cluster/revocations-scanned"
 """Exists once the devices that releases before 0.3.1 have revoked are recorded."""
 _SETTINGS_RECORDED_KEY = "cluster/settings-recorded"
 """Exists once the settings that a release up to 0.4.0 has stored are recorded."""
+_PLACEMENT_SCAN_KEY = "cluster/placements-unrecorded"
+"""Exists until the devices' sites and sharing from such a release are recorded."""
 _PAGE_SIZE = 8192
+_RECORD_PAGE_SIZE = 1024
+_EARLIER_PLACEMENT_SERIAL = 1  # Every change since the upgrade supersedes it.
 # The change is committed, so a slow disk must not make its request time out.
 _SAVE_TIMEOUT_SECONDS = 2.0
 
@@ -53,22 +65,27 @@ async def store_saved_revocations(config: ClusterConfig, metadata: MetadataStore
     """Call it before the node serves, so that a restore on empty disks finds them."""
     paths = list_page_paths(config)
     stored_names = set(map(compute_page_name, await read_pages(metadata) if paths else []))
-    for path in (missing_paths := [path for path in paths if path.stem not in stored_names]):
+    missing_pages = []
+    for path in (path for path in paths if path.stem not in stored_names):
         try:
-            await metadata.transact({}, create_page_puts(load_page(path)))
+            missing_pages.append(load_page(path))
         except (OSError, InputError) as error:  # Each node and the operator have a copy.
             _logger.error("revocations_not_loaded", error=str(error))
     try:
-        converted_pages = convert_site_budget_file(config)
+        missing_pages += convert_site_budget_file(config)
     except InputError as error:
         _logger.error("revocations_not_loaded", error=str(error))
-        converted_pages = []
-    for page in converted_pages:
-        await metadata.transact({}, create_page_puts(page))
-    if (
-        missing_paths or converted_pages
-    ):  # The node may have missed an erasure, or the cluster may have.
-        await replace_redacted_pages(metadata)
+    if not missing_pages:
+        return
+    detector = None
+    for page in missing_pages:
+        puts = create_page_puts(page)
+        if detector is None and not await metadata.transact({FleetStore.restore.key: 0}, puts):
+            detector = await asyncio.to_thread(LatePageDetector, await read_pages(metadata))
+        if detector:
+            await metadata.transact({}, puts | detector.create_marker_puts(page))
+    # The node may have missed an erasure, or the cluster may have.
+    await replace_redacted_pages(metadata)
 
 
 async def record_earlier_settings(context: CoordinatorContext) -> None:
@@ -78,15 +95,16 @@ async def record_earlier_settings(context: CoordinatorContext) -> None:
         view = await read_view(context)
         comparisons = {context.fleet.settings.key: view.revisions.settings}
         comparisons[_SETTINGS_RECORDED_KEY] = 0
-        entries, serial = [], create_serial(0)
+        entries, serial, markers = [], create_serial(0), {_SETTINGS_RECORDED_KEY: b""}
         if any(view.control.device_counts.values()):  # Otherwise it may await a restore.
+            markers[_PLACEMENT_SCAN_KEY] = b""
             values = select_fleet_values(view.control, view.control, FLEET_SETTING_NAMES)
             entries = list_site_entries(view.sites, SITE_SETTING_NAMES, serial) + [
                 SettingEntry.from_value(None, name, value, serial) for name, value in values.items()
             ]
         # All pages together can exceed the size of a transaction.
         writes = [*map(create_page_puts, encode_setting_pages(entries).values())]
-        for puts in [*writes, {_SETTINGS_RECORDED_KEY: b""}]:
+        for puts in [*writes, markers]:
             if not await metadata.transact(comparisons, puts):
                 break
 
@@ -128,14 +146,20 @@ class PageSaver:
 async def maintain_revocation_files(
     config: ClusterConfig, context: CoordinatorContext, saver: PageSaver | None = None
 ) -> None:
-    """Save each revocation, also one that the node has missed."""
+    """Save each revocation, also one that the node has missed, and apply the late ones."""
     metadata = context.metadata
     page_saver = saver or PageSaver(config, metadata)
 
     async def save_revocations() -> None:
         await page_saver.save_new_pages()
-        if not any(await metadata.read([_SCAN_KEY])):
+        keys = [LATE_MARKER_KEY, _SCAN_KEY, _PLACEMENT_SCAN_KEY]
+        late_marker, is_scanned, lacks_placements = await metadata.read(keys)
+        if late_marker:
+            await apply_late_restrictions(context, late_marker)
+        if not is_scanned:
             await _record_revoked_devices(metadata, context.devices)
+        if lacks_placements:
+            await _record_earlier_placements(metadata, context.devices)
 
     await repeat_on_change(metadata, [LAST_PAGE_KEY], save_revocations)
 
@@ -149,3 +173,18 @@ async def _record_revoked_devices(metadata: MetadataStore, store: DeviceStore) -
             await metadata.transact({}, create_revocation_puts(records))
         first_number += _PAGE_SIZE
     await metadata.transact({_SCAN_KEY: 0}, {_SCAN_KEY: b""})
+
+
+async def _record_earlier_placements(metadata: MetadataStore, store: DeviceStore) -> None:
+    """Record the devices that have moved, had their site renamed, or share nothing."""
+    first_number, placements = 0, list[Placement]()
+    while devices := await store.read_range(range(first_number, first_number + _RECORD_PAGE_SIZE)):
+        placements += (
+            Placement.from_enrollment(item, _EARLIER_PLACEMENT_SERIAL)
+            for item in (device.record.enrollment for device in devices)
+            if not item.revoked and (item.shares_nothing or item.has_moved or item.location_digest)
+        )
+        first_number += _RECORD_PAGE_SIZE
+    for page in encode_placement_pages(placements):
+        await metadata.transact({}, create_page_puts(page))
+    await metadata.transact({}, {}, [get_key_range(_PLACEMENT_SCAN_KEY)])

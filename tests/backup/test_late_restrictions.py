@@ -1,0 +1,95 @@
+"""The only directory with a restriction is that of a node which starts after the restore."""
+
+import pytest
+
+from sparsefed.cluster.config.cluster_config import load_config
+from sparsefed.cluster.config.revocation_files import load_pages, save_pages
+from sparsefed.operations.changes.requests import update_site
+from tests.backup.test_restrictions import (
+    LOWER_BYTES,
+    OPEN,
+    STRICT,
+    STRICT_FIELDS,
+    STRICT_OPTIONS,
+    copy_directory,
+    delete_node_pages,
+    list_served_settings,
+    wait_for_node_directory,
+)
+from tests.credentials.test_revocations import list_valid_devices
+from tests.support.backups import call_after_request, lose_all_disks
+from tests.support.polling import wait_until
+
+pytestmark = pytest.mark.integration
+
+
+def lose_pages(cluster, tmp_path):
+    """Empty the cluster. Return a function that restarts its node with the pages from before."""
+    wait_for_node_directory(cluster)
+    pages = load_pages(load_config(copy_directory(cluster, tmp_path / "late")))
+    delete_node_pages(cluster)
+    lose_all_disks(cluster)
+
+    def start_late_node(is_ready=True):
+        cluster.cluster.stop()
+        save_pages(cluster.config, pages)
+        cluster.cluster.start()
+        if is_ready:
+            cluster.cluster.wait_until_ready()
+        else:
+            wait_until(lambda: set(pages) <= set(cluster.client.list_revocation_pages()))
+
+    return start_late_node
+
+
+@pytest.mark.parametrize("is_during_restore", [False, True])
+def test_site_and_revocation_apply(cluster, path, tmp_path, monkeypatch, is_during_restore):
+    update_site(cluster.client, "Oslo", **STRICT_FIELDS)
+    cluster.read_output("revoke", "--device=b")
+    start_late_node = lose_pages(cluster, tmp_path)
+    if is_during_restore:
+        call_after_request(monkeypatch, "/restore/begin", lambda: start_late_node(is_ready=False))
+
+    cluster.read_output("restore", path)
+    if not is_during_restore:
+        assert list_served_settings(cluster) == [OPEN, OPEN]
+        start_late_node()
+
+    wait_until(lambda: list(list_valid_devices(cluster)) == ["a"])
+    assert list_served_settings(cluster)[0] == STRICT
+
+
+def test_fleet_settings_placement_and_erasure_apply(cluster, path, tmp_path):
+    cluster.read_output("configure", *STRICT_OPTIONS[1:])
+    options = "--device=a", "--site=Bern", "--tier=128", "--sharing=none", "--output-directory"
+    cluster.read_output("enroll", *options, tmp_path / "a")
+    cluster.read_output("revoke", "--device=b", "--erase")
+    start_late_node = lose_pages(cluster, tmp_path)
+    cluster.read_output("restore", path)
+
+    start_late_node()
+
+    wait_until(lambda: cluster.client.get_device_records([0])[0].site == "Bern")
+    assert cluster.devices[0].check_in().site_shares_nothing
+    (second,) = cluster.client.get_device_records([1])
+    assert second.revoked
+    assert second.device_id != "b"
+    settings = cluster.client.get_status().settings
+    assert (settings.daily_bytes, settings.widening) == (LOWER_BYTES, "off")
+
+
+def test_commands_since_the_restore_stay_in_force(cluster, path, tmp_path):
+    update_site(cluster.client, "Oslo", **STRICT_FIELDS)
+    cluster.read_output("revoke", "--device=a")
+    cluster.read_output("revoke", "--device=b")
+    start_late_node = lose_pages(cluster, tmp_path)
+    cluster.read_output("restore", path)
+    update_site(cluster.client, "Oslo", **dict.fromkeys(STRICT_FIELDS))
+    cluster.read_output("revoke", "--device=a")
+    cluster.client.enroll_devices([("a", "Oslo", 128)], replace_revoked=True)
+
+    start_late_node()
+
+    wait_until(lambda: "b" not in list_valid_devices(cluster))
+    assert list(list_valid_devices(cluster)) == ["a"]
+    assert cluster.client.get_status().sites == {}
