@@ -1,5 +1,6 @@
 import asyncio
 import dataclasses
+import math
 
 import msgspec
 import numpy as np
@@ -8,6 +9,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from sparsefed.compression.codec import encode_dense
+from sparsefed.coordinator.leader import distributed_merge
 from sparsefed.coordinator.leader.distributed_merge import DistributedMerge
 from sparsefed.coordinator.leader.partial_sum_service import PartialSumService
 from sparsefed.coordinator.models.keys import get_segment_prefix
@@ -120,6 +122,17 @@ async def test_leader_fetches_small_shares_before_the_seal_until_they_grow(clust
     await cluster.check_sum(segments | await cluster.create_segments(1, 2))
     assert sorted(read_names) == sorted([*WRITER_NAMES, "leader", "leader"])
     assert cluster.response_count == 2
+
+
+async def test_seal_starts_the_addition_of_a_batch_that_is_not_full(cluster, monkeypatch):
+    monkeypatch.setattr(distributed_merge, "_ARRIVAL_GAP_SECONDS", math.inf)
+    segments = await cluster.create_segments(0, 1, density=0.002)
+    for is_sealing, expected_names in (False, []), (True, ["leader"]):
+        await cluster.merge.add_early(segments, is_sealing)
+        await cluster.merge._finish_addition()
+        assert cluster.blobs["leader"].read_names == expected_names
+    await cluster.check_sum(segments | await cluster.create_segments(0, 1, density=0.002))
+    assert len(cluster.blobs["leader"].read_names) == 6
 
 
 async def test_leader_adds_the_share_of_a_failed_peer_until_a_probe_succeeds(cluster):

@@ -19,6 +19,8 @@ from sparsefed.model.manifest import Manifest
 from sparsefed.process.threads import Result, process_parts
 
 _CHUNK_SIZE = 1 << 16  # Temporaries of this many elements stay in the L2 cache.
+# The outer shells run beside shell 0, from which each of their calls takes the GIL.
+OUTER_CHUNK_SIZE = 1 << 18
 _MINIMUM_DIVISOR = 4
 """A shell's sum is divided by at least this, so that a few wide devices cannot dominate it."""
 # Without any memory, one deviation of 0 would divide a nonzero momentum by 0.
@@ -153,16 +155,15 @@ def _convert_sums(sums: NDArray[np.signedinteger[Any]], factor: float) -> NDArra
     return product
 
 
-def _split_range(start: int, stop: int) -> list[slice]:
-    starts = range(start, stop, _CHUNK_SIZE)
-    return [slice(first, min(first + _CHUNK_SIZE, stop)) for first in starts]
+def _split_range(start: int, stop: int, size: int = _CHUNK_SIZE) -> list[slice]:
+    return [slice(first, min(first + size, stop)) for first in range(start, stop, size)]
 
 
 def _iterate_chunks(manifest: Manifest, shell: int) -> Iterator[tuple[slice, float]]:
     """Yield the parts of a shell's flat range, each with its tensor's lattice step."""
     for span in manifest.spans:
         if span.shell == shell:
-            for chunk in _split_range(span.start, span.stop):
+            for chunk in _split_range(span.start, span.stop, OUTER_CHUNK_SIZE):
                 yield chunk, span.tensor.lattice_step
 
 

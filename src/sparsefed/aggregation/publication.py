@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.aggregation.metric import Metric
-from sparsefed.aggregation.optimizer import ModelState, process_shells
+from sparsefed.aggregation.optimizer import OUTER_CHUNK_SIZE, ModelState, process_shells
 from sparsefed.budget.plan import Plan
 from sparsefed.budget.recipe import Downlink
 from sparsefed.compression.codec import encode_dense, encode_sparse
@@ -19,7 +19,7 @@ from sparsefed.compression.top_k import select_top_k
 from sparsefed.model.manifest import Manifest
 
 PASS_COUNT = 8
-_CHUNK_SIZE = 1 << 16
+_CHUNK_SIZE = 1 << 17
 
 
 def select_moves(state: ModelState, manifest: Manifest, plan: Plan, version: int) -> list[bytes]:
@@ -61,14 +61,14 @@ def _encode_unit_moves(
     """
 
     def find_candidates(start: int) -> NDArray[np.int64]:
-        part = slice(start, start + _CHUNK_SIZE)
+        part = slice(start, start + OUTER_CHUNK_SIZE)
         gaps = _compute_gaps(master[part], lattice[part])
         indices = np.flatnonzero(np.abs(gaps, out=gaps) > dead_zone)
         if len(indices) > move_limit:
             indices = select_top_k(gaps, move_limit)
         return indices + start
 
-    indices = np.concatenate(list(map(find_candidates, range(0, len(master), _CHUNK_SIZE))))
+    indices = np.concatenate(list(map(find_candidates, range(0, len(master), OUTER_CHUNK_SIZE))))
     gaps = _compute_gaps(master[indices], lattice[indices])
     selected = select_top_k(gaps, move_limit)
     return encode_sparse(indices[selected], np.sign(gaps[selected]).astype(np.int8))

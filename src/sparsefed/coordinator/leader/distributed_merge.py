@@ -45,7 +45,7 @@ class DistributedMerge:
         self._requested_shares: dict[str, Segments] = {}
         self._requests: dict[str, asyncio.Task[BlobData | None]] = {}
 
-    async def add_early(self, segments: Segments) -> None:
+    async def add_early(self, segments: Segments, is_sealing: bool = False) -> None:
         """Start work on an open version's segments, so that little remains after the seal."""
         if len(segments) != self._segment_count:
             self._segment_count, self._arrival_time = len(segments), time.monotonic()
@@ -58,11 +58,11 @@ class DistributedMerge:
         for name in self._failed_peers:
             self._start_early_request(name, {})  # Only a probe.
         if self._addition is None or self._addition.done():
-            await self._prepare_sum(segments)
-            if is_idle or self._merge.is_batch_full(own_share):
-                addition = self._merge.add_segments(self._context.blobs, own_share)
-                self._addition = asyncio.create_task(addition)
-                self._addition.add_done_callback(discard_outcome)
+            await self._finish_addition()
+            is_due = is_sealing or is_idle or self._merge.is_batch_full(own_share)
+            addition = self._add_share(segments, own_share if is_due else {})
+            self._addition = asyncio.create_task(addition)
+            self._addition.add_done_callback(discard_outcome)
 
     async def compute_sum(self, segments: Segments) -> Merge:
         """Return the sum of exactly `segments`. It is valid until the next call of a method."""
@@ -80,8 +80,8 @@ class DistributedMerge:
             else:
                 own_share |= share
         try:
-            await self._prepare_sum(segments)
-            await self._merge.add_segments(self._context.blobs, own_share)
+            await self._finish_addition()
+            await self._add_share(segments, own_share)
             for name, fetch in fetches.items():
                 if (response := await fetch) is not None:
                     await self._merge.add_partial_sum(PartialSum(response), shares[name])
@@ -93,12 +93,15 @@ class DistributedMerge:
         self._merge.release_buffers()  # The selection of moves needs as much memory.
         return self._merge
 
-    async def _prepare_sum(self, segments: Segments) -> None:
-        """Wait for the addition in progress, then clear a sum that has other segments."""
+    async def _finish_addition(self) -> None:
         addition, self._addition = self._addition, None
         if addition is not None:
             await addition
+
+    async def _add_share(self, segments: Segments, share: Segments) -> None:
+        """Clear a sum that has other segments than `segments`, then add `share`."""
         await self._merge.retain_subset(segments)
+        await self._merge.add_segments(self._context.blobs, share)
 
     def _assign_segments(self, segments: Segments) -> tuple[Segments, dict[str, Segments]]:
         """Split the segments that the sum lacks into this node's share and each peer's."""

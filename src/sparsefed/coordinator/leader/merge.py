@@ -16,7 +16,7 @@ from sparsefed.protocol.messages import compute_digest
 from sparsefed.storage.blobs import BlobData, BlobStore, BlobUnavailableError
 
 # Each call of the kernel passes over the updates' shells, which only enough payload repays.
-_PASS_BYTES_PER_PARAMETER = 1.0
+_PASS_BYTES_PER_PARAMETER = 0.125
 # Bounds the payloads of one call of the kernel. The next group is read meanwhile.
 _GROUP_BYTES = 24 << 20
 # More reads would queue on the link until they are hedged, which multiplies the traffic.
@@ -24,7 +24,7 @@ _CONCURRENT_READ_COUNT = 12
 _CONCURRENT_READ_BYTES = 4 << 20
 # Importing and compiling the kernel takes 3 s, which a small model repays only with large cohorts.
 _KERNEL_UPDATE_COUNT = 1000
-_DIGEST_CHUNK_SIZE = 1 << 16
+_DIGEST_CHUNK_SIZE = 1 << 19  # Each chunk takes the GIL from the server step twice.
 
 
 class Merge:

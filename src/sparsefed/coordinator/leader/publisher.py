@@ -70,10 +70,12 @@ class Publisher:
         self._model = await load_master(self._context, version, model, leader_name)
         return self._model
 
-    async def prepare_version(self, base_version: int, segments: Segments) -> None:
+    async def prepare_version(
+        self, base_version: int, segments: Segments, is_sealing: bool = False
+    ) -> None:
         """Do the work that need not wait for the seal of `base_version`."""
         await self._load_model(base_version)
-        await self._merge.add_early(segments)
+        await self._merge.add_early(segments, is_sealing)
 
     async def roll_forward(self, view: ClusterView) -> None:
         """Try to publish the successor of the sealed head in `view`."""

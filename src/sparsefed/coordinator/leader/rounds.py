@@ -59,6 +59,8 @@ async def advance_round(
     if head == view.head or (head.sealed and not publisher.is_prepared(head.version)):
         await publisher.prepare_version(head.version, segments)
         return head.sealed
+    if head.sealed:  # The last segments are added while the seal commits and is confirmed.
+        await publisher.prepare_version(head.version, segments, is_sealing=True)
     await write_round(context, view, head, segments, now)
     return True
 
