@@ -7,7 +7,7 @@ import pytest
 
 from sparsefed.compression.codec import add_payload
 from sparsefed.compression.update import Compression, compress_update
-from sparsefed.device.state import update_log
+from sparsefed.device.state import update_log, updates
 from sparsefed.device.state.residual_frames import CHUNK_SIZE, list_chunks
 from sparsefed.model.fixed_point import SCALE
 from sparsefed.protocol.messages import Verdict
@@ -43,9 +43,10 @@ def check_update(agent, residual, change, verdict, **fields):
 
 
 @pytest.mark.parametrize("compression", list(Compression))
-@pytest.mark.parametrize("seed", range(3))
-def test_updates_equal_those_of_the_whole_residual(compression, seed):
-    generator, agent = np.random.default_rng(seed), create_agent(manifest=MANIFEST)
+@pytest.mark.parametrize("cache_bytes", [0, 3 * CHUNK_SIZE, 100 * CHUNK_SIZE])
+def test_updates_equal_those_of_the_whole_residual(compression, cache_bytes, monkeypatch):
+    monkeypatch.setattr(updates, "_CACHE_BYTES", cache_bytes)
+    generator, agent = np.random.default_rng(cache_bytes), create_agent(manifest=MANIFEST)
     residual = np.zeros(MANIFEST.parameter_count, np.int32)
     for _ in range(40):
         shell_count = int(generator.choice([2, 3, 3]))
@@ -63,9 +64,17 @@ def test_updates_equal_those_of_the_whole_residual(compression, seed):
     np.testing.assert_array_equal(agent.updates.read_residual(), residual)
 
 
-def test_chunks_below_the_threshold_are_not_decoded(monkeypatch):
+@pytest.mark.parametrize(
+    ("tier", "has_other_models", "is_cached"),
+    [(128, False, False), (256, True, False), (256, False, True)],
+)
+def test_only_uncached_chunks_near_the_threshold_are_decoded(
+    tier, has_other_models, is_cached, monkeypatch
+):
     generator, agent = np.random.default_rng(0), create_agent(manifest=MANIFEST)
     residual, decoded_sizes = np.zeros(MANIFEST.parameter_count, np.int32), []
+    agent.credential = dataclasses.replace(agent.credential, tier=tier)
+    agent.configure_cache(has_other_models)
     add_change = update_log.add_change
 
     def record_chunk(target, data, size):
@@ -77,4 +86,22 @@ def test_chunks_below_the_threshold_are_not_decoded(monkeypatch):
         decoded_sizes.clear()
         change = create_change(generator, len(residual), [1_000] + [3] * 20)
         check_update(agent, residual, change, Verdict.ACKNOWLEDGED, nonzero_count=50)
-        assert decoded_sizes == [CHUNK_SIZE, len(residual) % CHUNK_SIZE] * entry_count
+        # A slice's last chunk has no bound.
+        expected_sizes = [CHUNK_SIZE] * (not is_cached) + [len(residual) % CHUNK_SIZE]
+        assert decoded_sizes == expected_sizes * entry_count
+
+
+def test_overshoot_of_a_ternary_update_is_found_after_a_narrower_update():
+    agent, residual = create_agent(manifest=MANIFEST), np.zeros(MANIFEST.parameter_count, np.int32)
+    fields = {"compression": Compression.GLOBAL_TERNARY, "nonzero_count": 2}
+    # The first update sends 5,050 at an outer index that holds 100.
+    changes = [(3, {0: 10_000, 8 * CHUNK_SIZE: 100}), (2, {1: 4_950}), (3, {2: 2_000, 3: 2_000})]
+    for shell_count, values in changes:
+        change = np.zeros(MANIFEST.shell_bounds[shell_count], np.int32)
+        change[list(values)] = list(values.values())
+        # These ones make the first entry large enough for the others to be appended.
+        change[9::7] += 0 in values
+        check_update(
+            agent, residual, change, Verdict.ACKNOWLEDGED, shell_count=shell_count, **fields
+        )
+    assert residual[8 * CHUNK_SIZE] != 100 - 5_050

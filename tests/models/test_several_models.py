@@ -48,6 +48,9 @@ def test_model_is_added_operated_replaced_and_removed_beside_the_default_one(cre
     assert device.connection_count - connection_count == 18
     assert fleet.get_versions() == {"default": 22, "second": pytest.approx(19, abs=1)}
     assert "second" not in small_device.trainers | old_device.trainers
+    # `budget.memory` has no room for a residual's cache beside an added model.
+    agents = device.trainers["second"].agent, device.group._agent, old_device.group._agent
+    assert [agent.updates.has_spare_memory for agent in agents] == [False, False, True]
     for name in "default", "second":
         assert_has_cluster_weights(fleet, device, name)
     status = fleet.read_status("--model", "second")

@@ -31,7 +31,7 @@ from sparsefed.protocol.messages import (
     UpdateHeader,
     compute_fingerprint,
 )
-from sparsefed.protocol.tiers import get_shell_count
+from sparsefed.protocol.tiers import TIERS, get_shell_count
 from sparsefed.version import VERSION_CODE
 
 _TRANSFER_FILE_NAME = "transfer"
@@ -83,12 +83,17 @@ class Agent:
         )
         self.model = ServedModel(self.head, storage, self.observer)
         self.updates = UpdateStore(manifest, storage, self.observer)
+        self.configure_cache(model_id != DEFAULT_MODEL_ID)
         self._prepare_storage = prepare_storage
         self._transfer_number = 0
         self._reported_activation: tuple[int, int] | None = None
         # Forecasts start with whatever could be read. The runner repeats the call and reports it.
         with contextlib.suppress(OSError):
             self.load_state()
+
+    def configure_cache(self, has_other_models: bool) -> None:
+        """Cache the residual, unless the smallest tier or `budget.memory` needs that memory."""
+        self.updates.has_spare_memory = self.credential.tier != TIERS[0] and not has_other_models
 
     def load_state(self) -> None:
         """Read the state files that are not yet in memory, or raise OSError.

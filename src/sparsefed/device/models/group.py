@@ -120,6 +120,7 @@ class ModelGroup(Peers):
                 if self._host.get_uptime() >= self._update_uptime:
                     self._close_connection()
                     self._update_models()
+                    self._agent.configure_cache(has_other_models=bool(self._added))
                 self._current = self._choose_task()
                 if self._current.resume_uptime > self._host.get_uptime() + _SAME_TIME_SECONDS:
                     self._close_connection()

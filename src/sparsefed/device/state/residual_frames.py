@@ -12,7 +12,7 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.compression.codec import add_payload, encode_dense
+from sparsefed.compression.codec import add_payload, decode_blocks, encode_dense
 
 ChunkMask = NDArray[np.bool_]
 """One element for each of `list_chunks`."""
@@ -30,6 +30,18 @@ def list_chunks(size: int) -> list[slice]:
 def find_peak(values: NDArray[np.int32]) -> int:
     """Return the largest magnitude, without a temporary array."""
     return max(int(values.max()), -int(values.min()))
+
+
+def subtract_masked_payload(
+    target: NDArray[np.int32], payload: bytes, size: int, mask: ChunkMask
+) -> None:
+    """Subtract a payload's vector of `size` values from the masked chunks of `target`."""
+    for indices, values in decode_blocks(payload, size) if mask.any() else ():
+        count = indices.searchsorted(len(target))
+        values[:count] *= mask[indices[:count] // CHUNK_SIZE]
+        target[indices[:count]] -= values[:count].astype(np.int32)
+        if count < len(indices):
+            return
 
 
 def encode_frames(residual: NDArray[np.int32]) -> Iterator[bytes]:

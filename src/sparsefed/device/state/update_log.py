@@ -19,7 +19,12 @@ from sparsefed.compression.change import add_change, encode_change
 from sparsefed.compression.codec import decode_blocks
 from sparsefed.device.state.parity_frames import BLOCK_BYTES, encode_blocks, read_frames
 from sparsefed.device.state.residual_bounds import ResidualBounds
-from sparsefed.device.state.residual_frames import CHUNK_SIZE, ChunkMask, list_chunks
+from sparsefed.device.state.residual_frames import (
+    CHUNK_SIZE,
+    ChunkMask,
+    list_chunks,
+    subtract_masked_payload,
+)
 from sparsefed.device.state.state_files import UPDATE_LOG_FORMAT_VERSION, encode_first_frame
 from sparsefed.device.state.storage import StateStorage
 from sparsefed.device.state.update_file import UPDATE_FILE_NAME, UpdateRecord
@@ -144,7 +149,7 @@ class UpdateLog:
                         _add_change(target[start:stop], record, mask[start // CHUNK_SIZE :])
                 if not is_refused:
                     payload = _read_payload(file, entry)
-                    _subtract_payload(target, payload, self.record.residual_size, mask)
+                    subtract_masked_payload(target, payload, self.record.residual_size, mask)
             target[excluded_indices] = excluded_values
 
     def _find_unbalanced_indices(
@@ -226,17 +231,6 @@ def _add_change(target: NDArray[np.int32], record: _FrameRecord, mask: ChunkMask
     chunks = zip(list_chunks(record.stop - record.start), record.chunks, strict=True)
     for chunk, data in itertools.compress(chunks, mask):
         add_change(target[chunk], data, chunk.stop - chunk.start)
-
-
-def _subtract_payload(
-    target: NDArray[np.int32], payload: bytes, size: int, mask: ChunkMask
-) -> None:
-    for indices, values in decode_blocks(payload, size):
-        count = indices.searchsorted(len(target))
-        values[:count] *= mask[indices[:count] // CHUNK_SIZE]
-        target[indices[:count]] -= values[:count].astype(np.int32)
-        if count < len(indices):
-            return
 
 
 def _read_record(file: BinaryIO, offset: int) -> _FrameRecord:

@@ -17,7 +17,7 @@ from sparsefed.compression.update import compress_selection
 from sparsefed.device.allocation import allocate_weights
 from sparsefed.device.observer import Observer
 from sparsefed.device.state.provisional import ProvisionalFile, ProvisionalUpdate
-from sparsefed.device.state.residual_bounds import ResidualBounds, select_with_bounds
+from sparsefed.device.state.residual_bounds import ResidualBounds
 from sparsefed.device.state.residual_frames import find_peak, list_chunks
 from sparsefed.device.state.state_files import load_record, overwrite_record
 from sparsefed.device.state.storage import StateStorage
@@ -32,6 +32,7 @@ _VERDICT_FILE_NAME = "verdict"
 _MAXIMUM_RESIDUAL = 1 << 30
 # Honest training never moves one weight by this multiple of the bound on a whole update's norm.
 _MAXIMUM_CHANGE_FACTOR = 64
+_CACHE_BYTES = 4 << 20  # The narrowest slice at real size has 3 MB as int16.
 
 
 @dataclass(frozen=True, slots=True)
@@ -41,9 +42,11 @@ class _VerdictRecord:
 
 
 class UpdateStore:
-    """The residual, which is in memory only while an update is created, and the pending update."""
+    """The residual and the pending update. Only their files are authoritative."""
 
     def __init__(self, manifest: Manifest, storage: StateStorage, observer: Observer) -> None:
+        self.has_spare_memory = False
+        """Whether parts of the residual may stay in memory between updates."""
         self._manifest = manifest
         self._storage = storage
         self._observer = observer
@@ -114,15 +117,9 @@ class UpdateStore:
             residual = trained_part
         sequence = self.sequence + 1
         self._observer.record_change(sequence, residual)
-        count = assignment.nonzero_count
-        if entry is not None and isinstance(self._file, UpdateLog):
-            add_chunks = partial(self._file.add_residual, residual, self._is_last_refused())
-            indices, bounds = select_with_bounds(residual, count, self._file.bounds, add_chunks)
-        else:  # A rewrite needs every chunk.
+        if entry is None:  # A rewrite needs every chunk.
             self._add_residual(residual, corrections)
-            indices, bounds = select_with_bounds(
-                trained_part, count, ResidualBounds(), lambda _: None
-            )
+        indices, bounds = self._select_top_k(trained_part, assignment.nonzero_count, entry is None)
         payload = compress_selection(
             trained_part, indices, self._manifest, assignment.compression, assignment.norm_bound
         )
@@ -202,6 +199,17 @@ class UpdateStore:
         self._file.add_residual(target, self._is_last_refused())
         for payload in corrections:
             add_payload(target, payload, sign=-1)
+
+    def _select_top_k(
+        self, values: NDArray[np.int32], count: int, has_residual: bool
+    ) -> tuple[NDArray[np.int64], ResidualBounds]:
+        file, is_refused = self._file, self._is_last_refused()
+        cache_bytes = _CACHE_BYTES if self.has_spare_memory else 0
+        if has_residual or not isinstance(file, UpdateLog):
+            return ResidualBounds().select_top_k(values, count, lambda _: None, b"", cache_bytes)
+        add_chunks = partial(file.add_residual, values, is_refused)
+        sent_payload = b"" if is_refused else file.read_payload()
+        return file.bounds.select_top_k(values, count, add_chunks, sent_payload, cache_bytes)
 
     def _save_update(
         self,
