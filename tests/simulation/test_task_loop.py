@@ -111,3 +111,22 @@ def test_cancelled_call_unwinds():
     call.cancel()
     call.cancel()
     assert events == ["unwound"]
+
+
+def test_computation_yields_to_ready_sockets_but_not_to_deferred_tasks(sockets):
+    loop, events = TaskLoop(), []
+    receiver, sender = sockets
+
+    def compute(name):
+        loop.wait_for_ready_tasks()
+        sender.send(name)
+        loop.run_ready_tasks()
+        events.append(name.upper())
+
+    def receive():
+        for _ in range(2):
+            assert loop.wait_for_socket(receiver, EVENT_READ, 600)
+            events.append(receiver.recv(10))
+
+    loop.run_tasks([lambda: compute(b"a"), lambda: compute(b"b"), receive])
+    assert events == [b"a", b"A", b"b", b"B"]

@@ -238,7 +238,13 @@ class FederatedDevice(SimulatedDevice):
             link.start_request,
             REQUEST_TIMEOUT_SECONDS,
         )
-        trainer = TimedTrainer(forecaster, link, self.profile.training_seconds, self._defect)
+        trainer = TimedTrainer(
+            forecaster,
+            link,
+            self.profile.training_seconds,
+            self._defect,
+            self._context.task_loop.run_ready_tasks,
+        )
         seed = int(self._generator.integers(2**63))
         renewal = CredentialRenewal(self._agent, transport, self._renewal_file)
         self._runner = Runner(

@@ -133,11 +133,21 @@ class SimulatedHost(Host):
 
 
 class TimedTrainer:
-    """Charges simulated time for each step of `trainer`: `training_seconds` for all of them."""
+    """Charges simulated time for each step of `trainer`: `training_seconds` for all of them.
+
+    It calls `run_other_devices` before each step of the built-in forecaster. Another trainer may
+    share state between devices.
+    """
 
     def __init__(
-        self, trainer: Trainer, link: Link, training_seconds: float, defect: Defect | None
+        self,
+        trainer: Trainer,
+        link: Link,
+        training_seconds: float,
+        defect: Defect | None,
+        run_other_devices: Callable[[], None],
     ) -> None:
+        self._run_other_devices = run_other_devices
         self._trainer = trainer
         self._link = link
         self._training_seconds = training_seconds
@@ -159,6 +169,8 @@ class TimedTrainer:
             if not should_continue():
                 return False
             self._link.advance_time(self._training_seconds / step_count)
+            if isinstance(self._trainer, Forecaster):
+                self._run_other_devices()
             return True
 
         self._link.check_power()

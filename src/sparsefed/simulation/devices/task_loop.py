@@ -88,6 +88,15 @@ class TaskLoop:
         self._deferred_tasks.append(getcurrent())
         self._main.switch()
 
+    def run_ready_tasks(self) -> None:
+        """Interrupt a computation for the tasks whose sockets are ready, and for no deferred one.
+
+        A download exceeds its socket's buffer, and would otherwise stall until the end.
+        """
+        if self._selector.get_map() and self._selector.select(0):
+            self._deferred_tasks.appendleft(getcurrent())
+            self._main.switch()
+
     def wait_until_idle(self) -> None:
         """Return once no task waits for a socket, so that the caller may block the thread."""
         self._idle_waiters.append(getcurrent())
