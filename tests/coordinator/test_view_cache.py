@@ -3,12 +3,14 @@
 import asyncio
 import math
 from functools import partial
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
 from structlog.testing import capture_logs
 
+from sparsefed.coordinator.downloads import prefetch
+from sparsefed.coordinator.downloads.differences import DifferenceStore
 from sparsefed.coordinator.gateway import admission, view_cache
 from sparsefed.coordinator.gateway.admission import Admission
 from sparsefed.coordinator.models.segments import count_updates
@@ -17,6 +19,7 @@ from sparsefed.coordinator.state.control import change_settings
 from sparsefed.protocol.messages import Reason, Verdict
 from sparsefed.units import SECONDS_PER_DAY
 from tests.support.admission_calls import submit_message
+from tests.support.polling import TIMEOUT_SECONDS
 
 
 @pytest.fixture
@@ -102,3 +105,33 @@ async def test_table_that_lacks_a_verdict_records_no_other_one(harness, tmp_path
     answer = await submit_message(cached_admission, device.sender, *update)
     assert answer.reply.verdict is Verdict.ACKNOWLEDGED
     assert count_updates(await context.model.read_segments(0)) == 1
+
+
+async def test_new_version_is_prepared_before_its_first_check_in(harness, read_view, monkeypatch):
+    monkeypatch.setattr(prefetch, "MINIMUM_DOWNLOAD_BYTES", 1)
+    monkeypatch.setattr(admission, "_PREFETCH_SECONDS", math.inf)
+    for _ in range(3):
+        await harness.run_round()
+    prefetcher, has_prefetched = harness.admission._epoch_cache.prefetcher, asyncio.Event()
+    prefetch_differences = prefetcher.prefetch_differences
+
+    async def report_one_change(_key_ranges, on_change):
+        on_change(0)
+        await asyncio.Event().wait()
+
+    async def prefetch_and_report(head):
+        await prefetch_differences(head)
+        has_prefetched.set()
+
+    prefetcher.prefetch_differences = prefetch_and_report
+    monkeypatch.setattr(harness.context.metadata, "report_changes", report_one_change)
+    task = asyncio.create_task(harness.admission.follow_view())
+    await asyncio.wait_for(has_prefetched.wait(), TIMEOUT_SECONDS)
+    read_view.reset_mock()
+    monkeypatch.setattr(DifferenceStore, "_compute_difference", Mock(side_effect=AssertionError))
+
+    reply = await harness.devices[0].check_in()
+
+    assert [(part.from_version, part.to_version) for part in reply.parts] == [(2, 3)]
+    read_view.assert_not_called()
+    task.cancel()

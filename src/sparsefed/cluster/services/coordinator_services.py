@@ -78,7 +78,7 @@ async def run_gateway(server_socket: socket.socket, steering: Steering, node: No
         await node.life_cycle.wait_for_phase(*RECOVERED_PHASES)
         await wait_for_cluster_time(context)
         if isinstance(stores, ReplicatedStores):  # A single node's read takes no round trip.
-            stack.callback(asyncio.create_task(gateway.view_cache.watch_changes()).cancel)
+            stack.callback(asyncio.create_task(gateway.follow_view()).cancel)
         while True:
             await node.life_cycle.wait_for_phase(Phase.STARTING_GATEWAYS, Phase.SERVING)
             server_socket.listen(socket.SOMAXCONN)

@@ -9,8 +9,10 @@ A small batch that closely follows a read first skips its own: see `view_cache`.
 """
 
 import asyncio
+import math
 import time
 from collections.abc import Callable, Coroutine, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -64,6 +66,8 @@ _MAXIMUM_ATTEMPT_COUNT = 16
 # After a failover, a check-in recognizes its own commit by the record, which holds its time.
 # A batch has one time, so this separates the requests of one device in it.
 _COPY_OFFSET_SECONDS = 1e-6
+# For this long after a batch, a gateway expects more when the view changes.
+_PREFETCH_SECONDS = 10.0
 
 _logger = structlog.get_logger()
 
@@ -140,6 +144,7 @@ class Admission:
         self._deciding_count = self._failover_count = 0
         self._commit_seconds = self._maximum_slow_delay_seconds = 0.0
         self._has_simulated_clock = False
+        self._batch_time = -math.inf
         self._publication = PublicationWait(context)
         self.view_cache = ViewCache(context)
         self.pacer = Pacer()
@@ -194,6 +199,20 @@ class Admission:
             self._update_upload_limit(await read_view(self._context))
         return size <= self.upload_limit
 
+    async def follow_view(self) -> None:
+        """Until cancelled, let batches skip their read, and prepare for those of a new version."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.view_cache.watch_changes())
+            while True:
+                await self.view_cache.changed.wait()
+                self.view_cache.changed.clear()
+                cache = self._epoch_cache
+                is_active = time.monotonic() < self._batch_time + _PREFETCH_SECONDS
+                if is_active and cache and cache.prefetcher.has_many_downloads:
+                    with suppress(Exception):  # The next batch repeats the read, and reports it.
+                        view, cache, _ = await self._read_records([])
+                        tasks.create_task(cache.prefetcher.prefetch_differences(view.head))
+
     def _is_simulated(self, clock: RequestClock) -> bool:
         """A simulation runs its devices on a few threads, so a delay for batching only slows it."""
         return clock.has_simulated_time and self._has_simulated_clock
@@ -217,6 +236,7 @@ class Admission:
         task.add_done_callback(self._tasks.remove)
 
     async def _decide_batch(self, requests: list[Submission]) -> None:
+        self._batch_time = time.monotonic()
         # A read is cheap for a large batch, and a failed commit is expensive on a slow disk.
         if len(requests) < SMALL_BATCH_SIZE and not self._context.is_quorum_slow():
             requests = await self._decide_without_read(requests)
@@ -337,6 +357,7 @@ class Admission:
         answer = Answer(decision.reply, await _read_parts(differences, decision.reply))
         if decision.record is None and read.comparisons:
             raise CacheMissError
+        read.cache.prefetcher.record_download(decision.reply.parts)
         self.pacer.record_transfer(len(payload) + sum(map(len, answer.parts)))
         if decision.record is None and not read.has_new_secret:
             self._finish_request(request, answer)

@@ -7,6 +7,7 @@ import structlog
 
 from sparsefed.aggregation.screening import UpdateScreen
 from sparsefed.coordinator.downloads.differences import DifferenceSource, DifferenceStore
+from sparsefed.coordinator.downloads.prefetch import DifferencePrefetcher
 from sparsefed.coordinator.downloads.rollbacks import NONE_REJECTED
 from sparsefed.coordinator.models.records import Epoch, Head, VersionRecord
 from sparsefed.coordinator.state.context import CoordinatorContext
@@ -33,6 +34,7 @@ class EpochCache:
     def __init__(self, context: CoordinatorContext, epoch: Epoch) -> None:
         self.epoch = epoch
         self.differences = DifferenceStore(context)
+        self.prefetcher = DifferencePrefetcher(self.differences)
         self.screen = UpdateScreen(context.manifest.shell_bounds[1])
         self._shell_count = context.manifest.shell_count
         self._highest_lost_version = 0

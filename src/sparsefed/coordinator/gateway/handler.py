@@ -96,7 +96,7 @@ class Gateway:
             context, self._credentials.secrets, self._credentials.exchange_recorder
         )
         self.pacer = self._admission.pacer
-        self.view_cache = self._admission.view_cache
+        self.follow_view = self._admission.follow_view
         self._downloads = DownloadQueue(context.has_saturated_links)
         self._metrics = RequestMetrics(context.cache_directory)
         self._last_warning = "", 0

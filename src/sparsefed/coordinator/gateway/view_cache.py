@@ -5,6 +5,7 @@ every key of the view, so the view is then known to be current, as if it had jus
 log compares the device's record. See journal/request-round-trips.md.
 """
 
+import asyncio
 import dataclasses
 import math
 import time
@@ -40,6 +41,8 @@ class ViewCache:
         self._cached: CachedView | None = None
         self._read_time = 0.0
         self._change_time = math.inf
+        self.changed = asyncio.Event()
+        """Set after each reported change."""
 
     async def watch_changes(self) -> None:
         """A change that is reported late costs a failed commit, and no wrong answer."""
@@ -48,9 +51,13 @@ class ViewCache:
         key_ranges = [get_key_range(query.key) for query in queries]
         self._change_time = time.monotonic()
         try:
-            await self._context.metadata.report_changes(key_ranges, lambda _: self.invalidate())
+            await self._context.metadata.report_changes(key_ranges, self._record_change)
         finally:
             self._change_time = math.inf
+
+    def _record_change(self, _revision: int) -> None:
+        self.invalidate()
+        self.changed.set()
 
     def invalidate(self) -> None:
         """Discard the results of all reads that have started."""
