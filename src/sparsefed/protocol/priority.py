@@ -11,8 +11,8 @@ MINIMUM_DAILY_BYTES = 1_000_000
 CLIENT_HELLO_BYTES = 1_024
 
 # RFC 7301: the extension's type, and the lengths of its data, its list and the name.
-_EXTENSION = bytes.fromhex("0010 0004 0002 01") + DEFERRABLE_PROTOCOL.encode("ascii")
+DEFERRABLE_EXTENSION = bytes.fromhex("0010 0004 0002 01") + DEFERRABLE_PROTOCOL.encode("ascii")
 
 
 def is_deferrable(client_hello: bytes) -> bool:
-    return _EXTENSION in client_hello
+    return DEFERRABLE_EXTENSION in client_hello

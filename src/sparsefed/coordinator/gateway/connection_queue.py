@@ -1,9 +1,9 @@
 """Accepted connections that wait for their handshake, in the order in which they get it.
 
 A waiting connection costs a descriptor, but no TLS state and no buffer. One that its device has
-marked as deferrable gets only the capacity that the others leave. Under overload most of them are
-never served, so they cost one peek and one close. A refusal would cost twice as much, and an agent
-would answer it with its next connection at once. See journal/overload.md.
+marked as deferrable gets only the capacity that the others leave. The surplus gets no refusal,
+which would cost twice as much, and which an agent would answer with its next connection at once.
+See journal/overload.md.
 """
 
 import socket
@@ -19,26 +19,35 @@ _OVERLOAD_WAIT_SECONDS = 0.2
 _PEEK_FLAGS = int(socket.MSG_PEEK | socket.MSG_DONTWAIT)
 _TCP_ESTABLISHED = b"\x01"
 
-_Entries = deque[tuple[socket.SocketType, float, bool]]
-"""Oldest first: each socket, its arrival time, and whether its ClientHello had arrived."""
+
+class Entries(deque[tuple[socket.SocketType, float, bool]]):
+    """Oldest first: each socket, its arrival time, and whether its ClientHello had arrived."""
+
+    added_count = taken_count = 0
+
+    def add_connection(self, connected_socket: socket.SocketType, has_input: bool) -> None:
+        self.append((connected_socket, time.monotonic(), has_input))
+        self.added_count += 1
+
+    def is_overloaded(self) -> bool:
+        return bool(self) and time.monotonic() - self[0][1] > _OVERLOAD_WAIT_SECONDS
 
 
 class ConnectionQueue:
     def __init__(self) -> None:
-        self._regular, self._deferrable = _Entries(), _Entries()
+        self.regular, self.deferrable = Entries(), Entries()
 
     def __len__(self) -> int:
-        return len(self._regular) + len(self._deferrable)
+        return len(self.regular) + len(self.deferrable)
 
     def is_overloaded(self) -> bool:
-        return _is_overloaded(self._regular) or _is_overloaded(self._deferrable)
+        return self.regular.is_overloaded() or self.deferrable.is_overloaded()
 
     def add_connections(self, sockets: Iterable[socket.SocketType]) -> None:
-        now = time.monotonic()
         for connected_socket in sockets:
             client_hello = _peek_input(connected_socket)
-            entries = self._deferrable if is_deferrable(client_hello) else self._regular
-            entries.append((connected_socket, now, bool(client_hello)))
+            entries = self.deferrable if is_deferrable(client_hello) else self.regular
+            entries.add_connection(connected_socket, bool(client_hello))
 
     def take_connections(
         self, count: int, deferrable_count: int
@@ -48,39 +57,36 @@ class ConnectionQueue:
         A deferrable one can only be among the first `deferrable_count`.
         """
         taken_count = 0
-        for entries, limit in ((self._regular, count), (self._deferrable, deferrable_count)):
-            take_entry = entries.pop if _is_overloaded(entries) else entries.popleft
+        for entries, limit in ((self.regular, count), (self.deferrable, deferrable_count)):
+            take_entry = entries.pop if entries.is_overloaded() else entries.popleft
             while entries and taken_count < limit:
                 connected_socket, _, has_input = take_entry()
                 client_hello = b"" if has_input else _peek_input(connected_socket)
                 if is_deferrable(client_hello):
-                    self._deferrable.append((connected_socket, time.monotonic(), True))
+                    self.deferrable.add_connection(connected_socket, True)
                 elif _is_established(connected_socket):
                     taken_count += 1
+                    entries.taken_count += 1
                     yield connected_socket, has_input or bool(client_hello)
                 else:  # The device's timeout has passed.
                     connected_socket.close()
 
     def shed_connections(self, count: int) -> int:
         """Close up to `count` deferrable or overdue ones, oldest first. Return how many remain."""
-        while count > 0 and (self._deferrable or _is_overloaded(self._regular)):
-            (self._deferrable or self._regular).popleft()[0].close()
+        while count > 0 and (self.deferrable or self.regular.is_overloaded()):
+            (self.deferrable or self.regular).popleft()[0].close()
             count -= 1
         return count
 
     def close_newest(self) -> None:
         """Close the regular connection that has arrived last, if there is one."""
-        if self._regular:
-            self._regular.pop()[0].close()
+        if self.regular:
+            self.regular.pop()[0].close()
 
     def close_all(self) -> None:
-        for entries in (self._regular, self._deferrable):
+        for entries in (self.regular, self.deferrable):
             while entries:
                 entries.pop()[0].close()
-
-
-def _is_overloaded(entries: _Entries) -> bool:
-    return bool(entries) and time.monotonic() - entries[0][1] > _OVERLOAD_WAIT_SECONDS
 
 
 def _is_established(connected_socket: socket.SocketType) -> bool:

@@ -10,7 +10,6 @@ priorities, and drops what does not fit, so a busy gateway keeps that one empty.
 
 import asyncio
 import contextlib
-import functools
 import math
 import resource
 import select
@@ -24,7 +23,9 @@ from OpenSSL import SSL
 
 from sparsefed.coordinator.gateway.connection_queue import ConnectionQueue
 from sparsefed.coordinator.gateway.handler import Gateway
+from sparsefed.coordinator.gateway.hello_filter import detach_filter
 from sparsefed.coordinator.gateway.http_connection import HttpConnection
+from sparsefed.coordinator.gateway.shedding import Shedder
 from sparsefed.coordinator.gateway.steering import Steering, create_steering
 from sparsefed.network.listening import accept_connections
 from sparsefed.protocol.slack import GATEWAY_WINDOW_BYTES, MAXIMUM_BUFFER_BYTES
@@ -73,13 +74,15 @@ async def serve_devices(
     `on_activity` is called after new connections and each authenticated request.
     """
     _set_gateway_window(server_socket)
-    listener = Listener(gateway, tls_context, on_activity, steering or create_steering(1)[0])
+    listener = Listener(
+        gateway, server_socket, tls_context, on_activity, steering or create_steering(1)[0]
+    )
     try:
         with accept_connections(
             server_socket,
             listener.enqueue_connections,
             listener.choose_pause,
-            functools.partial(listener.choose_delay, server_socket),
+            listener.choose_delay,
         ):
             yield listener
     finally:
@@ -101,6 +104,7 @@ class Listener:
     def __init__(
         self,
         gateway: Gateway,
+        server_socket: socket.socket,
         tls_context: SSL.Context,
         on_activity: Callable[[], None],
         steering: Steering,
@@ -115,6 +119,9 @@ class Listener:
             MAXIMUM_CONNECTION_COUNT, int(descriptor_limit * _DESCRIPTOR_SHARE)
         )
         self._queue = ConnectionQueue()
+        self._server_socket = server_socket
+        self._shedder = Shedder(server_socket, self._queue, steering.shedding_state)
+        self._shedder.watch_queues()  # An earlier listener may have left its filter.
         self._delay_end_time = math.inf
         self._connections: dict[int, HttpConnection] = {}
         # The connections that a new one may replace, from the longest idle one on.
@@ -136,6 +143,7 @@ class Listener:
 
     async def stop(self) -> None:
         self._all_closed = self._loop.create_future()
+        self._shedder.stop()
         self._queue.close_all()
         for connection in [*self._idle_connections, *self._training_connections.values()]:
             connection.close()
@@ -159,6 +167,7 @@ class Listener:
         self._on_activity()
         queue = self._queue
         queue.add_connections(sockets)
+        self._shedder.watch_queues()
         excess_count = len(queue) + len(self._connections) - self._connection_limit
         for _ in range(queue.shed_connections(excess_count)):
             if self._idle_connections:
@@ -175,7 +184,7 @@ class Listener:
         # During a pause, a busy gateway would take this one's share of the connections.
         return self._gateway.pacer.choose_pause() if self._steering.is_load_light() else 0
 
-    def choose_delay(self, server_socket: socket.socket) -> float:
+    def choose_delay(self) -> float:
         """Return the seconds for which the waiting connections are left to other gateways."""
         self._steering.report_uploads(self._gateway.get_upload_share())
         if self._steering.is_claimed():
@@ -186,7 +195,9 @@ class Listener:
         self._delay_end_time = min(self._delay_end_time, time.monotonic() + _STANDBY_PAUSE_SECONDS)
         if time.monotonic() >= self._delay_end_time or self._queue.is_overloaded():
             return 0
-        info = server_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _QUEUE_SIZES.size)
+        info = self._server_socket.getsockopt(
+            socket.IPPROTO_TCP, socket.TCP_INFO, _QUEUE_SIZES.size
+        )
         size, maximum_size = _QUEUE_SIZES.unpack(info)
         return (
             _CAPACITY_POLL_SECONDS if size < min(maximum_size / 2, _LONG_KERNEL_QUEUE_SIZE) else 0
@@ -243,6 +254,7 @@ class Listener:
     def _create_connection(
         self, connected_socket: socket.SocketType, has_input: bool
     ) -> HttpConnection:
+        detach_filter(connected_socket)
         connected_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
         connection = HttpConnection(self, self._tls_context, connected_socket)
         connection.limit_retransmissions(self._gateway.smallest_daily_bytes)

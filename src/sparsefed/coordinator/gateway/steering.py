@@ -19,10 +19,16 @@ _UPLOAD_SHARE_STEP = 0.125
 
 class Steering:
     def __init__(
-        self, index: int, claim_times: "memoryview[float]", upload_levels: "memoryview[float]"
+        self,
+        index: int,
+        claim_times: "memoryview[float]",
+        upload_levels: "memoryview[float]",
+        shedding_state: "memoryview[float]",
     ) -> None:
         """`claim_times` and `upload_levels` are shared memory, with a float for each gateway."""
         self._index, self._claim_times, self._upload_levels = index, claim_times, upload_levels
+        self.shedding_state = shedding_state
+        """Shared memory for `shedding.Shedder`."""
         self._seen_claim_times = (0.0, 0.0)
         self._sample_time = self._sample_cpu_seconds = self._busy_end_time = 0.0
 
@@ -68,5 +74,6 @@ class Steering:
 
 def create_steering(gateway_count: int) -> list[Steering]:
     """Return that of each gateway. Call this before they are forked."""
-    arrays = [memoryview(mmap.mmap(-1, 8 * gateway_count)).cast("d") for _ in range(2)]
+    sizes = gateway_count, gateway_count, 3
+    arrays = [memoryview(mmap.mmap(-1, 8 * size)).cast("d") for size in sizes]
     return [Steering(index, *arrays) for index in range(gateway_count)]
