@@ -35,9 +35,9 @@ from sparsefed.simulation.scenario.traffic import generate_telemetry
 CONFIG = ForecasterConfig(16_250_000)
 
 
-def create_assignment(manifest, tier, maximum_shell_count):
+def create_assignment(manifest, tier):
     plan = create_plan(manifest, Settings(daily_bytes=10**7), {}, pace=Pace.FAST)
-    shell_count, recipe = min(get_shell_count(tier, manifest), maximum_shell_count), plan.recipe
+    shell_count, recipe = get_shell_count(tier, manifest), plan.recipe
     shell = plan.shells[shell_count - 1]
     arguments = recipe.step_count, recipe.learning_rate, recipe.compression, shell.nonzero_count
     return Assignment(shell_count, 0, *arguments, shell.norm_bound, shell.upload_bytes)
@@ -50,14 +50,12 @@ def measure_device(index, manifest, arguments, seconds, digest):
         seconds[name] += time.process_time() - start
         return result
 
-    tier, assignment = (
-        arguments.tier,
-        create_assignment(manifest, arguments.tier, arguments.shell_count),
-    )
+    tier, period = arguments.tier, arguments.wide_period
     telemetry = generate_telemetry(51, index, 0, 14).select_columns(CONFIG.columns)
     agent = Agent(Credential("ap", index, tier, b"", (), "", 0, 10**7), manifest, MemoryStorage())
-    reply = SimpleNamespace(assignment=assignment, head_version=0)
-    for _ in range(arguments.update_count):
+    wide, narrow = (create_assignment(manifest, each) for each in (tier, 128))
+    for number in range(1, arguments.update_count + 1):
+        reply = SimpleNamespace(assignment=narrow if number % period else wide, head_version=0)
         forecaster = Forecaster(manifest, lambda: telemetry)  # A cache must not span updates.
         trainer = SimpleNamespace(train=partial(measure_call, "trainer", forecaster.train))
         measure_call("report", Reporter(agent, forecaster, Host())._measure_errors)
@@ -69,7 +67,7 @@ def measure_device(index, manifest, arguments, seconds, digest):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--tier", type=int, default=128)
-    parser.add_argument("--shell-count", type=int, default=3, help="the most shells to train")
+    parser.add_argument("--wide-period", type=int, default=1, help="other updates train shell 0")
     parser.add_argument("--device-count", type=int, default=3)
     parser.add_argument("--update-count", type=int, default=3)
     parser.add_argument("--agent-heap", action="store_true", help="use an agent's malloc options")

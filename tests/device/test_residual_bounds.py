@@ -87,7 +87,7 @@ def test_only_uncached_chunks_near_the_threshold_are_decoded(
         change = create_change(generator, len(residual), [1_000] + [3] * 20)
         check_update(agent, residual, change, Verdict.ACKNOWLEDGED, nonzero_count=50)
         # A slice's last chunk has no bound.
-        expected_sizes = [CHUNK_SIZE] * (not is_cached) + [len(residual) % CHUNK_SIZE]
+        expected_sizes = [] if is_cached else [CHUNK_SIZE, len(residual) % CHUNK_SIZE]
         assert decoded_sizes == expected_sizes * entry_count
 
 

@@ -22,18 +22,19 @@ def trim_heap_before_allocations() -> None:
     _trims_heap = True
 
 
-def allocate_weights(size: int) -> NDArray[np.float32]:
-    """Return `size` zeros."""
-    byte_count = size * np.dtype(np.float32).itemsize
+def allocate_weights(size: int, spare_count: int = 0) -> NDArray[np.float32]:
+    """Return `size` zeros, and then `spare_count` more that are unlikely to be used."""
+    item_bytes = np.dtype(np.float32).itemsize
+    byte_count = (size + spare_count) * item_bytes
     if byte_count >= _MAPPED_BYTES.start:
         trim_agent_heap()
     if byte_count not in _MAPPED_BYTES:
-        return np.zeros(size, np.float32)
+        return np.zeros(size + spare_count, np.float32)
     mapping = mmap.mmap(-1, byte_count, mmap.MAP_PRIVATE)
     # Both only save page faults, and not every kernel has them.
     for advice in (mmap.MADV_HUGEPAGE, _MADV_POPULATE_WRITE):
         with suppress(OSError):
-            mapping.madvise(advice)
+            mapping.madvise(advice, 0, size * item_bytes)
     return np.frombuffer(mapping, np.float32)
 
 

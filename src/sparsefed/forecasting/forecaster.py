@@ -15,7 +15,7 @@ from sparsefed.forecasting.quantiles.training import CorrectionBatch, draw_corre
 from sparsefed.forecasting.series import MINIMUM_TRAINING_ROW_COUNT, list_fitted_rows
 from sparsefed.forecasting.streamed_tensors import stream_tensors
 from sparsefed.forecasting.surge.shared_network import SurgeBatch, SurgeNetwork, draw_surge_batches
-from sparsefed.forecasting.training import TrainingStep, draw_steps, train_slice
+from sparsefed.forecasting.training import BATCH_SIZE, TrainingStep, draw_steps, train_slice
 from sparsefed.model.fixed_point import SCALE
 from sparsefed.model.layout import unflatten_slice
 from sparsefed.model.manifest import Manifest
@@ -159,7 +159,9 @@ class Forecaster:
         if self._ratio_samples is None:
             return None
         (inputs, targets), self._ratio_samples = self._ratio_samples, None
-        errors = inputs.compute_candidates(self.create_network(model)) - targets
+        # Each batch reads all weights. Only the smallest tier has no room for a single one.
+        batch_size = BATCH_SIZE if model[1] == 1 else ERROR_RATIO_ROW_COUNT
+        errors = inputs.compute_candidates(self.create_network(model), batch_size) - targets
         norms: Floats = np.linalg.norm(errors, axis=1)
         return norms
 

@@ -34,6 +34,7 @@ ERROR_LIMIT = 4.0
 STEP_NORM_LIMIT = 0.1
 """The largest change of one tensor in one step. Without it, outliers make SGD diverge."""
 _MINIMUM_PRODUCT_ROW_COUNT = 100  # BLAS copies the right factor for each part of a product.
+_LARGE_PRODUCT_ROW_COUNT = 320  # With as many columns. More would leave threads without a part.
 _MAXIMUM_COPIED_SHARE = 0.25  # Of a kernel's rows. It bounds the memory of their copy.
 _MINIMUM_SKIPPED_SHARE = 0.3  # With fewer, copying the other rows costs more than their product.
 
@@ -194,9 +195,10 @@ def _multiply_matrices(left: Floats, right: Floats, product: Floats) -> None:
     if left.size <= GRADIENT_CHUNK_SIZE:
         np.matmul(left, right, out=product)
     else:
+        row_count = min(max(right.shape[1], _MINIMUM_PRODUCT_ROW_COUNT), _LARGE_PRODUCT_ROW_COUNT)
         process_parts(
             lambda rows: np.matmul(left[rows], right, out=product[rows]),
-            _list_row_chunks(left, _MINIMUM_PRODUCT_ROW_COUNT),
+            _list_row_chunks(left, row_count),
         )
 
 

@@ -3,7 +3,8 @@
 Theory of operation: most chunks of a large slice change far less than the smallest selected
 magnitude. A chunk's peak after a change is at most the sum of both peaks, so a chunk is decoded
 only when that sum reaches the selection's threshold, and then has its exact peak again. A device
-with spare memory also caches the chunks that are near the threshold.
+with spare memory also caches the first chunks that it knows exactly, which are those of shell 0.
+A wide update has a low threshold, and needs all of them.
 
 The selection equals that from the whole residual. Neither bounds nor cache are ever written, so
 the file alone conserves the mass, and the first update after a boot decodes every chunk.
@@ -27,7 +28,6 @@ from sparsefed.device.state.residual_frames import (
 
 # Each further pass reads the whole log, so the first one allows for a falling threshold.
 _THRESHOLD_MARGIN = 0.85
-_CACHED_THRESHOLD_SHARE = 0.5
 
 _CachedChunks = dict[int, NDArray[np.signedinteger]]
 
@@ -71,8 +71,7 @@ class ResidualBounds:
             if not (is_required := ~is_added & (peaks >= threshold)).any():
                 break
         peaks[is_added] = [find_peak(change[chunks[index]]) for index in np.flatnonzero(is_added)]
-        is_cached = is_added & (peaks >= _CACHED_THRESHOLD_SHARE * threshold)
-        cached_chunks = _copy_chunks(change, is_cached, peaks, cache_bytes)
+        cached_chunks = _copy_chunks(change, is_added & (peaks > 0), peaks, cache_bytes)
         # A ternary update can overshoot, and a wider slice may continue the last chunk.
         peaks[indices // CHUNK_SIZE] = peaks[-1] = np.inf
         all_peaks = *peaks.tolist(), *self.peaks[len(peaks) :]

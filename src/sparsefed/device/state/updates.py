@@ -91,7 +91,7 @@ class UpdateStore:
     def allocate_workspace(self, assignment: Assignment) -> NDArray[np.float32]:
         """Return zeros for the slice's local change, and for the residual if it is rewritten."""
         size = self._manifest.shell_bounds[assignment.shell_count]
-        return allocate_weights(max(size, self._get_residual_size()))
+        return allocate_weights(size, max(self._get_residual_size() - size, 0))
 
     def create_update(
         self, workspace: NDArray[np.float32], base_version: int, assignment: Assignment
