@@ -31,7 +31,7 @@ DAILY_BYTES = 100_000
 # The last retransmission of a gateway, with this budget, comes 1.6 s after the one before it.
 QUIET_SECONDS = 2.0
 ERROR_PAGE_SCENARIOS = ("proxy", "portal")
-TCP_INFO_RETRANSMITS_AND_UNACKED = struct.Struct("=2xB21xI")
+TCP_INFO_RETRANSMITS_UNACKED_AND_WINDOW = struct.Struct("=2xB21xI200xI")
 
 
 class ErrorPageProxy(Relay):
@@ -43,11 +43,14 @@ class ErrorPageProxy(Relay):
 
     def read_target(self, connection):
         def is_window_full():
-            """A full receive buffer can also drop a segment, which is then never acknowledged."""
-            layout = TCP_INFO_RETRANSMITS_AND_UNACKED
+            """A full receive buffer can also drop a segment, which is then never acknowledged.
+
+            The window is then often zero, and Linux does not count those timeouts.
+            """
+            layout = TCP_INFO_RETRANSMITS_UNACKED_AND_WINDOW
             data = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, layout.size)
-            timeout_count, unacknowledged_count = layout.unpack(data)
-            return unacknowledged_count == 0 or timeout_count >= 2
+            timeout_count, unacknowledged_count, window_bytes = layout.unpack(data)
+            return unacknowledged_count == 0 or window_bytes == 0 or timeout_count >= 2
 
         client_address = connection.getpeername()
         try:
