@@ -38,8 +38,8 @@ class ResidualBounds:
 
     peaks: tuple[float, ...] = ()
     """For the leading chunks, bounds on the magnitudes with or without the last update."""
-    threshold: int = 0
-    """The smallest magnitude that the last update selected."""
+    thresholds: dict[int, int] = field(default_factory=dict)
+    """By the size of a slice, the smallest magnitude that its last update selected."""
     cached_chunks: _CachedChunks = field(default_factory=dict)
     """By chunk index, the values before the last update was subtracted. A selection empties it."""
 
@@ -62,7 +62,7 @@ class ResidualBounds:
         for index, (chunk, peak) in enumerate(zip(chunks, self.peaks, strict=False)):
             peaks[index] = peak + find_peak(change[chunk])
         is_added = self._add_cached_chunks(change, sent_payload)
-        is_required = ~is_added & (peaks >= _THRESHOLD_MARGIN * self.threshold)
+        is_required = ~is_added & (peaks >= _THRESHOLD_MARGIN * self.thresholds.get(len(change), 0))
         while True:
             add_residual(is_required)
             is_added |= is_required
@@ -75,7 +75,8 @@ class ResidualBounds:
         # A ternary update can overshoot, and a wider slice may continue the last chunk.
         peaks[indices // CHUNK_SIZE] = peaks[-1] = np.inf
         all_peaks = *peaks.tolist(), *self.peaks[len(peaks) :]
-        return indices, ResidualBounds(all_peaks, threshold, cached_chunks)
+        thresholds = self.thresholds | {len(change): threshold}
+        return indices, ResidualBounds(all_peaks, thresholds, cached_chunks)
 
     def _add_cached_chunks(self, change: NDArray[np.int32], sent_payload: bytes) -> ChunkMask:
         chunks = list_chunks(len(change))

@@ -12,7 +12,8 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.compression.codec import add_payload, decode_blocks, encode_dense
+from sparsefed.compression.blocks import parse_blocks
+from sparsefed.compression.codec import add_payload, encode_dense
 
 ChunkMask = NDArray[np.bool_]
 """One element for each of `list_chunks`."""
@@ -35,13 +36,16 @@ def find_peak(values: NDArray[np.int32]) -> int:
 def subtract_masked_payload(
     target: NDArray[np.int32], payload: bytes, size: int, mask: ChunkMask
 ) -> None:
-    """Subtract a payload's vector of `size` values from the masked chunks of `target`."""
-    for indices, values in decode_blocks(payload, size) if mask.any() else ():
-        count = indices.searchsorted(len(target))
-        values[:count] *= mask[indices[:count] // CHUNK_SIZE]
-        target[indices[:count]] -= values[:count].astype(np.int32)
-        if count < len(indices):
-            return
+    """Subtract an update of `size` values from the masked chunks of `target`."""
+    data, blocks = np.frombuffer(payload, np.uint8), list(parse_blocks(payload))
+    # The blocks of an update are in order, so each ends before the next one starts.
+    stops = [*(block.start for block in blocks[1:]), size]
+    for block, stop in zip(blocks, stops, strict=False):
+        if mask[block.start // CHUNK_SIZE : stop // CHUNK_SIZE + 1].any():
+            indices, values = block.decode(data, size)
+            count = indices.searchsorted(len(target))
+            values[:count] *= mask[indices[:count] // CHUNK_SIZE]
+            target[indices[:count]] -= values[:count].astype(np.int32)
 
 
 def encode_frames(residual: NDArray[np.int32]) -> Iterator[bytes]:
