@@ -9,7 +9,7 @@ revocation, an erasure and a move behaved the same.
 
 **Fix.** Once a restore has begun, a node stores each page that has something new together with a marker. Any node then applies the pages with the restore's own
 rules, and deletes the marker. A setting that the operator has changed since has a higher serial, and stays. A revocation that the operator has repeated since is
-not new, so the device's successor stays valid.
+not new, so the device's successor stays valid. `restore` reads the pages again after its first write, and starts over if a node has added one meanwhile.
 
 | Option | Why not |
 |---|---|

@@ -1,17 +1,19 @@
 """The only directory with a restriction is that of a node which starts after the restore."""
 
+from contextlib import suppress
+
 import pytest
 
-from sparsefed.cluster.config.cluster_config import load_config
-from sparsefed.cluster.config.revocation_files import load_pages, save_pages
+from sparsefed.cluster.config.revocation_files import save_pages
+from sparsefed.operations.backup import transfer
 from sparsefed.operations.changes.requests import update_site
+from sparsefed.operations.connection import ClusterUnavailableError
 from tests.backup.test_restrictions import (
     LOWER_BYTES,
     OPEN,
     STRICT,
     STRICT_FIELDS,
     STRICT_OPTIONS,
-    copy_directory,
     delete_node_pages,
     list_served_settings,
     wait_for_node_directory,
@@ -23,12 +25,16 @@ from tests.support.polling import wait_until
 pytestmark = pytest.mark.integration
 
 
-def lose_pages(cluster, tmp_path):
+def lose_pages(cluster):
     """Empty the cluster. Return a function that restarts its node with the pages from before."""
     wait_for_node_directory(cluster)
-    pages = load_pages(load_config(copy_directory(cluster, tmp_path / "late")))
+    pages = cluster.client.list_revocation_pages()
     delete_node_pages(cluster)
     lose_all_disks(cluster)
+
+    def has_stored_pages():
+        with suppress(ClusterUnavailableError):
+            return set(pages) <= set(cluster.client.list_revocation_pages())
 
     def start_late_node(is_ready=True):
         cluster.cluster.stop()
@@ -37,21 +43,30 @@ def lose_pages(cluster, tmp_path):
         if is_ready:
             cluster.cluster.wait_until_ready()
         else:
-            wait_until(lambda: set(pages) <= set(cluster.client.list_revocation_pages()))
+            wait_until(has_stored_pages)
 
     return start_late_node
 
 
-@pytest.mark.parametrize("is_during_restore", [False, True])
-def test_site_and_revocation_apply(cluster, path, tmp_path, monkeypatch, is_during_restore):
+@pytest.mark.parametrize("phase", ["verification", "transfer", "service"])
+def test_site_and_revocation_apply(cluster, path, monkeypatch, phase):
     update_site(cluster.client, "Oslo", **STRICT_FIELDS)
     cluster.read_output("revoke", "--device=b")
-    start_late_node = lose_pages(cluster, tmp_path)
-    if is_during_restore:
+    start_late_node = lose_pages(cluster)
+
+    def verify_after_start(*arguments):
+        monkeypatch.undo()
+        start_late_node()
+        return transfer.verify_backup(*arguments)
+
+    if phase == "verification":
+        monkeypatch.setattr(transfer, "verify_backup", verify_after_start)
+    elif phase == "transfer":
         call_after_request(monkeypatch, "/restore/begin", lambda: start_late_node(is_ready=False))
 
     cluster.read_output("restore", path)
-    if not is_during_restore:
+    cluster.cluster.wait_until_ready()
+    if phase == "service":
         assert list_served_settings(cluster) == [OPEN, OPEN]
         start_late_node()
 
@@ -64,7 +79,7 @@ def test_fleet_settings_placement_and_erasure_apply(cluster, path, tmp_path):
     options = "--device=a", "--site=Bern", "--tier=128", "--sharing=none", "--output-directory"
     cluster.read_output("enroll", *options, tmp_path / "a")
     cluster.read_output("revoke", "--device=b", "--erase")
-    start_late_node = lose_pages(cluster, tmp_path)
+    start_late_node = lose_pages(cluster)
     cluster.read_output("restore", path)
 
     start_late_node()
@@ -78,11 +93,11 @@ def test_fleet_settings_placement_and_erasure_apply(cluster, path, tmp_path):
     assert (settings.daily_bytes, settings.widening) == (LOWER_BYTES, "off")
 
 
-def test_commands_since_the_restore_stay_in_force(cluster, path, tmp_path):
+def test_commands_since_the_restore_stay_in_force(cluster, path):
     update_site(cluster.client, "Oslo", **STRICT_FIELDS)
     cluster.read_output("revoke", "--device=a")
     cluster.read_output("revoke", "--device=b")
-    start_late_node = lose_pages(cluster, tmp_path)
+    start_late_node = lose_pages(cluster)
     cluster.read_output("restore", path)
     update_site(cluster.client, "Oslo", **dict.fromkeys(STRICT_FIELDS))
     cluster.read_output("revoke", "--device=a")

@@ -6,6 +6,7 @@ parts, each on its own grid. `confirm_forecasts` commits that they are written. 
 `read_ahead` adds pending rows, so that the present load does not wait for the forecasts.
 """
 
+import math
 from pathlib import Path
 
 import numpy as np
@@ -29,7 +30,7 @@ from sparsefed.telemetry.importer import describe_negative_target
 from sparsefed.telemetry.measurements import Telemetry
 from sparsefed.telemetry.read_options import ReadOptions, format_fault
 
-_MAXIMUM_PENDING_ROW_COUNT = 2 * HISTORY_ROW_COUNT  # Limits the memory of `read_ahead`.
+_MAXIMUM_PENDING_ROW_COUNT = 100_000  # Limits the memory of `read_ahead`.
 _CHECKED_ROW_COUNT = 288
 _FILE_FAULT_KINDS = {
     FileFault.WRONG_DATES: DeviceFault.WRONG_DATES,
@@ -124,7 +125,9 @@ class RowFeed:
     def can_read_ahead(self) -> bool:
         if isinstance(self.row_source, SampledRows) and self.row_source.has_lagging_copy():
             return False
-        return self._log.pending_count < _MAXIMUM_PENDING_ROW_COUNT
+        # A lower `row_limit` is that of the smallest tier.
+        limit = self._row_limit if self._row_limit < HISTORY_ROW_COUNT else math.inf
+        return self._log.pending_count < min(limit, _MAXIMUM_PENDING_ROW_COUNT)
 
     def get_telemetry(self) -> Telemetry:
         """Return the same rows until the next `poll`, so that all readers agree on row indices."""

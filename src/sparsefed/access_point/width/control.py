@@ -41,6 +41,7 @@ from sparsefed.telemetry.measurements import format_timestamp
 
 _SHORT_BACKLOG_SECONDS = 5.0
 _MAXIMUM_BACKLOG_SECONDS = 600.0
+_MAXIMUM_REPLAYED_LOAD_COUNT = 1_024  # The forecasts before more loads are not for the present.
 _STORED_LOAD_COUNT = 64  # The rows stand for earlier ones.
 
 
@@ -112,7 +113,8 @@ class WidthControl:
             self._decision.record_expected_congestion(self._row_time, interval, horizon_steps)
         if not feed.has_later_rows:
             self._record_loads(source, math.inf)
-        self._rebuild_link_decision(interval)
+        if len(self._queue.loads) <= _MAXIMUM_REPLAYED_LOAD_COUNT:
+            self._rebuild_link_decision(interval)
         self._store_decision(source)
         width = self._link_decision.get_width(source.clock.get_time()) or self.policy.default_width
         return [widths.get(each.origin_timestamp) or width for each in forecasts]

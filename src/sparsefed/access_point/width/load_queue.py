@@ -30,6 +30,6 @@ class LoadQueue:
 
     def pop_loads(self, end_time: float) -> Doubles:
         """Remove and return the loads before the first one after `end_time`."""
-        count = int((self.loads[:, 0] <= end_time).cumprod().sum())
+        count = int(np.append(self.loads[:, 0] > end_time, True).argmax())
         loads, self.loads = self.loads[:count], self.loads[count:]
         return loads

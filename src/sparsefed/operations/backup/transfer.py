@@ -171,8 +171,12 @@ def restore_backup(
     )
     if not client.request_binary("POST", "/v1/restore/begin", request, bool):
         return RestoreResult(view, was_complete=True)
+    # From now on, a node that starts has its pages applied by the cluster.
+    if not set(known_pages).issuperset(cluster_pages := client.list_revocation_pages()):
+        arguments = simulated_clock, directory, report_repair, known_pages, keys, site_changes
+        return restore_backup(client, path, revoked_ids, changes, *arguments)
     route, incarnations = f"/v1/restore/{request.restore_id}", dict[str, int]()
-    exchanges = decode_exchanges(client.list_revocation_pages())
+    exchanges = decode_exchanges(cluster_pages)
     backup_id = header.backup_id
 
     def write_other_parts() -> Iterator[RecordBatch]:
