@@ -33,3 +33,9 @@ The stream's queue has 4,096 messages. When it is full, a dropped message report
 | Restart from the own disk, after 2 s without progress at 500 revisions behind a quorum | Chosen. The stop record makes it a pause, so it keeps the vote and the entries that have arrived |
 
 A growing download of the leader's database counts as progress. The timeout doubles with each restart, so a link that needs over 2 s for 1 MB still catches up.
+
+## Ten million devices on separate machines
+
+One machine has neither the memory and cores for three such nodes and their load, nor a network on which a node's recovery competes with devices. The question: does one run with
+10,000,000 devices get through a table checkpoint, an overload and the return of a node without its table, without an operator and with exact sums, and does that return keep the check-in p99 under 2 s?
+The smallest cluster that answers it has three nodes of 4 cores, and enough load machines to offer over twice their capacity.
