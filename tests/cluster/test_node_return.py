@@ -17,6 +17,7 @@ from tests.support.injection import inject_patch
 from tests.support.operated_cluster import run_operated_cluster
 from tests.support.patches.lagging_nodes import (
     HOLD_FILE_NAME,
+    RESTART_FILE_NAME,
     STALL_FILE_NAME,
     hold_replay,
     stall_catch_up,
@@ -24,6 +25,16 @@ from tests.support.patches.lagging_nodes import (
 from tests.support.polling import wait_until
 
 POLL_COUNT = 10
+COMMON_CASES = [
+    "stalled",
+    "receiving_entries",
+    "receiving_the_database",
+    "without_a_quorum",
+]
+
+
+class LastPollError(Exception):
+    pass
 
 
 @pytest.mark.integration
@@ -65,60 +76,63 @@ async def test_member_with_a_stalled_catch_up_restarts_and_keeps_its_vote(tmp_pa
 
             (node.data_directory / STALL_FILE_NAME).touch()
 
-            def has_restarted():
-                return '"etcd_restart"' in node.log_path.read_text().partition("stalled_catch")[2]
-
-            wait_until(has_restarted)
+            wait_until((node.data_directory / RESTART_FILE_NAME).exists)
             cluster.wait_until_ready()
             assert sorted(await retry_until_available(lambda: list_members(client))) == sorted(
                 members
             )
 
 
-async def is_stall_detected(directory, case):
+async def is_stall_detected(directory, monkeypatch, case, restart=None):
     """Return whether the watch fails within `POLL_COUNT` polls of a member 4,000 entries behind."""
     polls, download_path = itertools.count(), get_database_path(directory).with_name("tmp123")
     download_path.parent.mkdir(parents=True)
+    for name in ("POLL", "HEALTHY_POLL", "STALL_TIMEOUT", "RESTARTED_STALL_TIMEOUT"):
+        monkeypatch.setattr(catch_up, f"_{name}_SECONDS", 0)
 
-    def is_current():
+    def has_voted():
         if (index := next(polls)) == POLL_COUNT:
-            raise TimeoutError
+            raise LastPollError
         status.raftIndex += case == "receiving_entries"
         status.header.revision += case == "applying_entries"
         if case == "receiving_the_database":
             download_path.write_bytes(bytes(index))
-        return case == "recently_checked"
+        return restart is None and case != "starting"
 
-    status = rpc_pb2.StatusResponse(leader=int(case != "without_a_leader"), raftIndex=1000)
-    status.header.revision = 4990 if case == "slightly_behind" else 1000
+    index = {"slightly_behind": 4990, "current": 5000}.get(case, 1000)
+    status = rpc_pb2.StatusResponse(leader=int(case != "without_a_leader"), raftIndex=index)
+    status.header.revision = index
+    monkeypatch.setattr(catch_up, "read_last_requests", lambda *_: {status.raftIndex: {}})
     local_client, client = AsyncMock(), AsyncMock()
     local_client.read.return_value = status
-    client.read.return_value.header.revision = 5000
+    client.read.return_value.header.revision = client.read.return_value.raftIndex = 5000
     if case == "without_a_quorum":
         client.read.side_effect = MetadataUnavailableError
-    if case == "learner":
-        directory.with_suffix(".previous").mkdir()
-    with pytest.raises((TimeoutError, catch_up.StalledCatchUpError)) as error:
-        await catch_up.watch_catch_up(local_client, client, directory, is_current, lambda: 0)
+    watch = catch_up.CatchUpWatch(local_client, client, directory)
+    with pytest.raises((LastPollError, catch_up.StalledCatchUpError)) as error:
+        await watch.run(restart, has_voted, lambda: case != "recently_checked")
     return error.type is catch_up.StalledCatchUpError
 
 
 @pytest.mark.parametrize(
     "case",
     [
-        "stalled",
-        "receiving_entries",
+        *COMMON_CASES,
         "applying_entries",
-        "receiving_the_database",
         "recently_checked",
         "slightly_behind",
+        "starting",
         "without_a_leader",
-        "without_a_quorum",
-        "learner",
     ],
 )
 async def test_only_a_voter_without_progress_is_restarted(tmp_path, monkeypatch, case):
-    monkeypatch.setattr(catch_up, "_POLL_SECONDS", 0)
-    monkeypatch.setattr(catch_up, "_HEALTHY_POLL_SECONDS", 0)
+    assert await is_stall_detected(tmp_path, monkeypatch, case) == (case == "stalled")
 
-    assert await is_stall_detected(tmp_path / "etcd", case) == (case == "stalled")
+
+@pytest.mark.parametrize("case", [*COMMON_CASES, "few_new_entries", "current", "many_restarts"])
+async def test_member_restarts_again_only_after_its_log_has_grown(tmp_path, monkeypatch, case):
+    restart = catch_up.StallRestart(
+        990 if case == "few_new_entries" else 200, 0.0, 99 if case == "many_restarts" else 1
+    )
+
+    assert await is_stall_detected(tmp_path, monkeypatch, case, restart) == (case == "stalled")

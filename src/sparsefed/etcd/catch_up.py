@@ -1,69 +1,113 @@
 """Detects a voter whose catch-up waits behind duplicates in the leader's queue.
 
 While the leader probes a follower, it answers each heartbeat response with the same 1 MB of
-entries, and every linearizable read causes a heartbeat. A follower that was paused or cut off can
-answer thousands of buffered heartbeats at once. The duplicates then fill the leader's link, and its
-full queue drops the later entries, which starts the next probe. etcd has no option for this, but it
-discards the queue with the connection. See journal/node-return.md.
+entries, and every linearizable read causes a heartbeat. On a slow link, the duplicates take many
+times as long as the missing entries, which follow them. etcd has no option for this, but it
+discards the queue with the connection. So the member restarts from its own disk after each such
+megabyte, until the messages are small. See journal/node-return.md.
 """
 
 import asyncio
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple, NoReturn
 
 from aetcd.rpc import rpc_pb2
 
-from sparsefed.etcd.files.data_directory import count_received_bytes, is_replacement_pending
+from sparsefed.etcd.files.data_directory import count_received_bytes
+from sparsefed.etcd.files.log import CorruptLogError, read_last_requests
 from sparsefed.storage.etcd_client import PROBE_REQUEST, EtcdClient
 from sparsefed.storage.metadata import MetadataUnavailableError
 
-STALL_TIMEOUT_SECONDS = 2.0
-# With fewer, each duplicate is small.
+_STALL_TIMEOUT_SECONDS = 1.0
+# A restarted member waits this long, plus the time that its restart has taken.
+_RESTARTED_STALL_TIMEOUT_SECONDS = 0.1
 _MINIMUM_LAG_REVISIONS = 500
-_HEALTHY_POLL_SECONDS, _POLL_SECONDS = 1.0, 0.25
+# Each duplicate has the entries that have just arrived. With fewer, waiting is faster.
+_MINIMUM_RECEIVED_ENTRY_COUNT = 150
+# More than etcd's log needs. It ends the restarts if the others write as fast as these advance.
+_MAXIMUM_RESTART_COUNT = 12
+_HEALTHY_POLL_SECONDS, _POLL_SECONDS = 1.0, 0.05
+_READ_ENTRY_COUNT = 16
+
+_Progress = tuple[int, ...]
 
 
 class StalledCatchUpError(Exception):
     """The member must restart from its own disk."""
 
 
-class _Progress(NamedTuple):
-    commit_index: int
-    revision: int
-    received_bytes: int
+class StallRestart(NamedTuple):
+    """A start that follows a `StalledCatchUpError`."""
+
+    last_index: int
+    """Of the member's log."""
+    stopped_seconds: float
+    restart_count: int
+    """The consecutive ones, including this one."""
 
 
-async def watch_catch_up(
-    local_client: EtcdClient,
-    client: EtcdClient,
-    directory: Path,
-    is_current: Callable[[], bool],
-    get_timeout_seconds: Callable[[], float],
-) -> NoReturn:
-    """Raise StalledCatchUpError. It sends no request while `is_current` returns True."""
-    previous, change_time = None, 0.0
-    while True:
-        await asyncio.sleep(_POLL_SECONDS if previous else _HEALTHY_POLL_SECONDS)
-        progress = None
-        if not (is_current() or is_replacement_pending(directory)):
-            progress = await _fetch_progress(local_client, client, directory)
-        if progress is None or progress != previous:
-            previous, change_time = progress, time.monotonic()
-        elif (seconds := time.monotonic() - change_time) >= get_timeout_seconds():
-            raise StalledCatchUpError(f"at revision {progress.revision} for {seconds:.1f} s")
+class CatchUpWatch:
+    """For one run of the member of `local_client`, whose data is in `directory`."""
 
+    def __init__(self, local_client: EtcdClient, client: EtcdClient, directory: Path) -> None:
+        self._local_client = local_client
+        self._client = client
+        self._directory = directory
 
-async def _fetch_progress(
-    local_client: EtcdClient, client: EtcdClient, directory: Path
-) -> _Progress | None:
-    """Return None unless the member has a leader, and is far behind a quorum."""
-    with suppress(MetadataUnavailableError):
-        status = await local_client.read("Status", rpc_pb2.StatusRequest())
-        revision = (await client.read("Range", PROBE_REQUEST)).header.revision
-        if status.leader and revision - status.header.revision >= _MINIMUM_LAG_REVISIONS:
-            byte_count = count_received_bytes(directory)
-            return _Progress(status.raftIndex, status.header.revision, byte_count)
-    return None
+    async def run(
+        self,
+        restart: StallRestart | None,
+        has_voted: Callable[[], bool],
+        is_check_overdue: Callable[[], bool],
+    ) -> NoReturn:
+        """Raise StalledCatchUpError. A member that passes its checks gets no request."""
+        if restart and restart.restart_count < _MAXIMUM_RESTART_COUNT:
+            await self._watch_progress(
+                lambda: self._fetch_log_progress(restart.last_index),
+                lambda: not has_voted(),
+                _RESTARTED_STALL_TIMEOUT_SECONDS + restart.stopped_seconds,
+            )
+        while True:
+            await asyncio.sleep(_HEALTHY_POLL_SECONDS)
+            await self._watch_progress(
+                self._fetch_status_progress,
+                lambda: has_voted() and is_check_overdue(),
+                _STALL_TIMEOUT_SECONDS,
+            )
+
+    async def _watch_progress(
+        self,
+        fetch_progress: Callable[[], Awaitable[_Progress | None]],
+        should_continue: Callable[[], bool],
+        timeout_seconds: float,
+    ) -> None:
+        """`fetch_progress` returns None if a restart would not help."""
+        previous, change_time = None, 0.0
+        while should_continue():
+            progress = None
+            with suppress(MetadataUnavailableError, CorruptLogError, OSError):
+                if progress := await fetch_progress():
+                    progress += (count_received_bytes(self._directory),)
+            if progress is None or progress != previous:
+                previous, change_time = progress, time.monotonic()
+            elif time.monotonic() - change_time >= timeout_seconds:
+                raise StalledCatchUpError
+            await asyncio.sleep(_POLL_SECONDS)
+
+    async def _fetch_status_progress(self) -> _Progress | None:
+        """Return None unless the member has a leader, and is far behind a quorum."""
+        status = await self._local_client.read("Status", rpc_pb2.StatusRequest())
+        revision = (await self._client.read("Range", PROBE_REQUEST)).header.revision
+        is_lagging = revision - status.header.revision >= _MINIMUM_LAG_REVISIONS
+        return (status.raftIndex, status.header.revision) if status.leader and is_lagging else None
+
+    async def _fetch_log_progress(self, start_index: int) -> _Progress | None:
+        """etcd answers no client until it is current. So this reads the member's log."""
+        requests = await asyncio.to_thread(read_last_requests, self._directory, _READ_ENTRY_COUNT)
+        if (index := max(requests, default=0)) < start_index + _MINIMUM_RECEIVED_ENTRY_COUNT:
+            return None
+        status = await self._client.read("Status", rpc_pb2.StatusRequest())
+        return (index,) if status.raftIndex > index else None

@@ -16,6 +16,7 @@ from sparsefed.cluster.node.checksummed_json import CorruptFileError
 from sparsefed.cluster.node.membership import Membership
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.etcd import members as etcd_members
+from sparsefed.etcd.catch_up import StallRestart
 from sparsefed.etcd.comparison.database_witnesses import DatabaseWitnesses, is_witness_missing
 from sparsefed.etcd.files.data_directory import (
     adopt_unmarked_database,
@@ -115,6 +116,8 @@ class MemberService:
         self._failed_start_count = 0
         """Consecutive starts from the node's own data that ended with an error status."""
         self._stall_count = 0
+        """The consecutive runs that have ended with a stalled catch-up, without a vote between."""
+        self._stop_time = 0.0
         self._last_run_version: EtcdVersion | None = None
         self._is_damage_tolerated = False
         """Whether the next start may use a damaged database, because no other start is possible."""
@@ -369,6 +372,11 @@ class MemberService:
             return await self._prepare_restart()
         return await self._empty_starts.prepare_cold_start(plan)
 
+    def _describe_stall_restart(self) -> StallRestart | None:
+        if not self._stall_count or (log := self._exchange.report.log) is None:
+            return None
+        return StallRestart(log.position[1], time.monotonic() - self._stop_time, self._stall_count)
+
     async def _run_etcd(self, start: EtcdStart, is_learner_restart: bool = False) -> None:
         node = self._node
         has_own_data = (node.etcd_directory / "member").exists()
@@ -386,7 +394,7 @@ class MemberService:
             has_crashed,
             start.member_id,
             can_restart_learner=not is_learner_restart,
-            stall_count=self._stall_count,
+            stall_restart=self._describe_stall_restart() if has_own_data else None,
         )
         async with run_etcd(
             node.cluster_config, node.config, node.etcd_directory, start
@@ -416,8 +424,11 @@ class MemberService:
         if cause is None:
             logger.error("etcd_exited", exit_status=process.returncode)
         if monitor.has_voted:
-            self._empty_starts.failed_rejoin_count = self._stall_count = 0
+            self._empty_starts.failed_rejoin_count = 0
+        if monitor.has_voted or cause is not StopCause.STALLED_CATCH_UP:
+            self._stall_count = 0
         self._stall_count += cause is StopCause.STALLED_CATCH_UP
+        self._stop_time = time.monotonic()
         if cause is None and process.returncode == REMOVED_MEMBER_EXIT_STATUS:
             clear_run_marker(node)
         if is_replacement_pending(node.etcd_directory):

@@ -15,7 +15,7 @@ from sparsefed.cluster.node.runtime import Node
 from sparsefed.coordinator.migration.split_keys import list_split_keys
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
 from sparsefed.etcd import members as etcd_members
-from sparsefed.etcd.catch_up import STALL_TIMEOUT_SECONDS, StalledCatchUpError, watch_catch_up
+from sparsefed.etcd.catch_up import CatchUpWatch, StalledCatchUpError, StallRestart
 from sparsefed.etcd.compaction import compact_history
 from sparsefed.etcd.comparison.database_witnesses import DatabaseWitnesses, is_witness_missing
 from sparsefed.etcd.comparison.verification import (
@@ -84,10 +84,9 @@ class MemberMonitor:
         has_crashed: bool,
         member_id: int | None = None,
         can_restart_learner: bool = False,
-        stall_count: int = 0,
+        stall_restart: StallRestart | None = None,
     ) -> None:
-        """`stall_count` is the number of stalled catch-ups since the member last voted."""
-        self._stall_count = stall_count
+        self._stall_restart = stall_restart
         self._can_restart_learner = can_restart_learner
         self._may_defragment = True
         self._copy_time: float | None = None
@@ -121,12 +120,8 @@ class MemberMonitor:
                     scrub_log(self._node, self._witnesses.check_request, start_check_seconds),
                     self._witnesses.watch_start_damage(),
                     compact_history(self._local_client, self._node.is_quorum_slow),
-                    watch_catch_up(
-                        self._local_client,
-                        self._client,
-                        self._node.etcd_directory,
-                        self._is_recently_checked,
-                        self._get_stall_timeout_seconds,
+                    CatchUpWatch(self._local_client, self._client, self._node.etcd_directory).run(
+                        self._stall_restart, lambda: self.has_voted, self._is_check_overdue
                     ),
                 )
                 background_tasks = [tasks.create_task(job) for job in jobs]
@@ -148,13 +143,9 @@ class MemberMonitor:
             self._exchange.withdraw_report()
         return cause
 
-    def _is_recently_checked(self) -> bool:
+    def _is_check_overdue(self) -> bool:
         age_seconds = time.monotonic() - self._node.state.etcd_check_time
-        return bool(age_seconds < IDLE_POLL_SECONDS + HEALTHY_POLL_SECONDS)
-
-    def _get_stall_timeout_seconds(self) -> float:
-        """It doubles with each restart, so that a slow link or disk catches up in the end."""
-        return STALL_TIMEOUT_SECONDS * 2.0 ** (0 if self.has_voted else self._stall_count)
+        return bool(age_seconds > IDLE_POLL_SECONDS + HEALTHY_POLL_SECONDS)
 
     async def _wait_for_other_repairs(self) -> None:
         """A damaged member and its copies stop one at a time, so that each finds a quorum."""

@@ -4,10 +4,10 @@ import asyncio
 
 from sparsefed.coordinator.devices import log_pages
 from sparsefed.coordinator.devices.log import RecordLog
-from sparsefed.etcd import catch_up, monitor
+from sparsefed.etcd import catch_up
 from tests.support.patches.node_patches import ignore_anomalies
 
-HOLD_FILE_NAME, STALL_FILE_NAME = "hold-replay", "stall-catch-up"
+HOLD_FILE_NAME, STALL_FILE_NAME, RESTART_FILE_NAME = "hold-replay", "stall-catch-up", "restarted"
 
 
 def hold_replay(read_limit):
@@ -25,12 +25,17 @@ def hold_replay(read_limit):
 
 
 def stall_catch_up():
-    """Report one stalled catch-up after `STALL_FILE_NAME` has been created."""
+    """Report one stalled catch-up after `STALL_FILE_NAME` has been created.
 
-    async def wait_for_marker(_local_client, _client, directory, *_):
-        while not (path := directory.with_name(STALL_FILE_NAME)).exists():
+    `RESTART_FILE_NAME` is created when the member runs again from its own log.
+    """
+
+    async def wait_for_marker(watch, restart, *_):
+        if restart:
+            watch._directory.with_name(RESTART_FILE_NAME).touch()
+        while not (path := watch._directory.with_name(STALL_FILE_NAME)).exists():
             await asyncio.sleep(0.05)
         path.unlink()
         raise catch_up.StalledCatchUpError
 
-    monitor.watch_catch_up = wait_for_marker
+    catch_up.CatchUpWatch.run = wait_for_marker

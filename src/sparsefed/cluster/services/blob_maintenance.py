@@ -8,7 +8,7 @@ from functools import partial
 
 import structlog
 
-from sparsefed.cluster.node.life_cycle import INITIALIZED_PHASES, Event
+from sparsefed.cluster.node.life_cycle import INITIALIZED_PHASES, Event, Phase
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.node.single_copy import report_corruption, report_read_failure
 from sparsefed.cluster.node.stores import ReplicatedStores
@@ -38,6 +38,7 @@ _SCRUBBED_BLOBS_PER_SECOND = 30
 _LISTED_BLOBS_PER_SECOND = 100
 _LISTED_LOCAL_BLOBS_PER_SECOND = 500  # A single node has no watch that starts a pass earlier.
 _RETRY_SECONDS = 0.5
+_CATCH_UP_TIMEOUT_SECONDS = 10.0
 _MAXIMUM_FAILED_PASS_COUNT = 3
 _RESOURCE_ERROR_NUMBERS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 
@@ -173,3 +174,13 @@ async def _repeat_repair(node: Node, stores: ReplicatedStores, watch: Watch) -> 
             await watch.wait_for_change(max(seconds, MINIMUM_INTERVAL_SECONDS))
         # A checkpoint is committed at its quorum, when this node may still be receiving it.
         await asyncio.sleep(_REPAIR_INTERVAL_SECONDS)
+        await _wait_for_catch_up(node)
+
+
+async def _wait_for_catch_up(node: Node) -> None:
+    """A node that returns needs its link first for what makes it ready: its table and its vote."""
+    deadline = time.monotonic() + _CATCH_UP_TIMEOUT_SECONDS
+    while time.monotonic() < deadline and (
+        node.life_cycle.phase is Phase.LOADING_TABLE or node.is_waiting_for_quorum()
+    ):
+        await asyncio.sleep(_RETRY_SECONDS)
