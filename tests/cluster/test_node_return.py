@@ -87,7 +87,13 @@ async def is_stall_detected(directory, monkeypatch, case, restart=None):
     """Return whether the watch fails within `POLL_COUNT` polls of a member 4,000 entries behind."""
     polls, download_path = itertools.count(), get_database_path(directory).with_name("tmp123")
     download_path.parent.mkdir(parents=True)
-    for name in ("POLL", "HEALTHY_POLL", "STALL_TIMEOUT", "RESTARTED_STALL_TIMEOUT"):
+    for name in (
+        "POLL",
+        "HEALTHY_POLL",
+        "STALL_TIMEOUT",
+        "RESTARTED_STALL_TIMEOUT",
+        "FIRST_MESSAGE_TIMEOUT",
+    ):
         monkeypatch.setattr(catch_up, f"_{name}_SECONDS", 0)
 
     def has_voted():
@@ -129,10 +135,20 @@ async def test_only_a_voter_without_progress_is_restarted(tmp_path, monkeypatch,
     assert await is_stall_detected(tmp_path, monkeypatch, case) == (case == "stalled")
 
 
-@pytest.mark.parametrize("case", [*COMMON_CASES, "few_new_entries", "current", "many_restarts"])
-async def test_member_restarts_again_only_after_its_log_has_grown(tmp_path, monkeypatch, case):
-    restart = catch_up.StallRestart(
-        990 if case == "few_new_entries" else 200, 0.0, 99 if case == "many_restarts" else 1
-    )
+@pytest.mark.parametrize(
+    ("case", "start_index", "restart_count", "is_expected"),
+    [
+        *((case, 200, 1, case == "stalled") for case in COMMON_CASES),
+        ("discarding_entries", 1000, 1, True),
+        ("slightly_behind", 4200, 1, True),
+        ("slightly_behind", 4980, 1, False),
+        ("current", 4200, 1, False),
+        ("stalled", 200, 12, False),
+    ],
+)
+async def test_member_restarts_again_while_it_gets_large_duplicates(
+    tmp_path, monkeypatch, case, start_index, restart_count, is_expected
+):
+    restart = catch_up.StallRestart(start_index, 0.0, restart_count)
 
-    assert await is_stall_detected(tmp_path, monkeypatch, case, restart) == (case == "stalled")
+    assert await is_stall_detected(tmp_path, monkeypatch, case, restart) == is_expected

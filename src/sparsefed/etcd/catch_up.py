@@ -24,7 +24,8 @@ from sparsefed.storage.metadata import MetadataUnavailableError
 _STALL_TIMEOUT_SECONDS = 1.0
 # A restarted member waits this long, plus the time that its restart has taken.
 _RESTARTED_STALL_TIMEOUT_SECONDS = 0.1
-_MINIMUM_LAG_REVISIONS = 500
+_FIRST_MESSAGE_TIMEOUT_SECONDS = 1.5
+_MINIMUM_LAG_COUNT = 500
 # Each duplicate has the entries that have just arrived. With fewer, waiting is faster.
 _MINIMUM_RECEIVED_ENTRY_COUNT = 150
 # More than etcd's log needs. It ends the restarts if the others write as fast as these advance.
@@ -32,7 +33,12 @@ _MAXIMUM_RESTART_COUNT = 12
 _HEALTHY_POLL_SECONDS, _POLL_SECONDS = 1.0, 0.05
 _READ_ENTRY_COUNT = 16
 
-_Progress = tuple[int, ...]
+
+class _Progress(NamedTuple):
+    timeout_seconds: float
+    """After this time without a change, the member restarts."""
+    index: int
+    revision: int = 0
 
 
 class StalledCatchUpError(Exception):
@@ -66,34 +72,29 @@ class CatchUpWatch:
         """Raise StalledCatchUpError. A member that passes its checks gets no request."""
         if restart and restart.restart_count < _MAXIMUM_RESTART_COUNT:
             await self._watch_progress(
-                lambda: self._fetch_log_progress(restart.last_index),
-                lambda: not has_voted(),
-                _RESTARTED_STALL_TIMEOUT_SECONDS + restart.stopped_seconds,
+                lambda: self._fetch_log_progress(restart), lambda: not has_voted()
             )
         while True:
             await asyncio.sleep(_HEALTHY_POLL_SECONDS)
             await self._watch_progress(
-                self._fetch_status_progress,
-                lambda: has_voted() and is_check_overdue(),
-                _STALL_TIMEOUT_SECONDS,
+                self._fetch_status_progress, lambda: has_voted() and is_check_overdue()
             )
 
     async def _watch_progress(
         self,
         fetch_progress: Callable[[], Awaitable[_Progress | None]],
         should_continue: Callable[[], bool],
-        timeout_seconds: float,
     ) -> None:
         """`fetch_progress` returns None if a restart would not help."""
         previous, change_time = None, 0.0
         while should_continue():
             progress = None
             with suppress(MetadataUnavailableError, CorruptLogError, OSError):
-                if progress := await fetch_progress():
-                    progress += (count_received_bytes(self._directory),)
-            if progress is None or progress != previous:
-                previous, change_time = progress, time.monotonic()
-            elif time.monotonic() - change_time >= timeout_seconds:
+                progress = await fetch_progress()
+            current = progress, count_received_bytes(self._directory)
+            if progress is None or current != previous:
+                previous, change_time = current, time.monotonic()
+            elif time.monotonic() - change_time >= progress.timeout_seconds:
                 raise StalledCatchUpError
             await asyncio.sleep(_POLL_SECONDS)
 
@@ -101,13 +102,18 @@ class CatchUpWatch:
         """Return None unless the member has a leader, and is far behind a quorum."""
         status = await self._local_client.read("Status", rpc_pb2.StatusRequest())
         revision = (await self._client.read("Range", PROBE_REQUEST)).header.revision
-        is_lagging = revision - status.header.revision >= _MINIMUM_LAG_REVISIONS
-        return (status.raftIndex, status.header.revision) if status.leader and is_lagging else None
-
-    async def _fetch_log_progress(self, start_index: int) -> _Progress | None:
-        """etcd answers no client until it is current. So this reads the member's log."""
-        requests = await asyncio.to_thread(read_last_requests, self._directory, _READ_ENTRY_COUNT)
-        if (index := max(requests, default=0)) < start_index + _MINIMUM_RECEIVED_ENTRY_COUNT:
+        if not status.leader or revision - status.header.revision < _MINIMUM_LAG_COUNT:
             return None
-        status = await self._client.read("Status", rpc_pb2.StatusRequest())
-        return (index,) if status.raftIndex > index else None
+        return _Progress(_STALL_TIMEOUT_SECONDS, status.raftIndex, status.header.revision)
+
+    async def _fetch_log_progress(self, restart: StallRestart) -> _Progress | None:
+        """etcd answers no client until it is current, so this reads the member's log."""
+        requests = await asyncio.to_thread(read_last_requests, self._directory, _READ_ENTRY_COUNT)
+        index = max(requests, default=restart.last_index)
+        lag_count = (await self._client.read("Status", rpc_pb2.StatusRequest())).raftIndex - index
+        if lag_count > 0 and index >= restart.last_index + _MINIMUM_RECEIVED_ENTRY_COUNT:
+            return _Progress(_RESTARTED_STALL_TIMEOUT_SECONDS + restart.stopped_seconds, index)
+        # If the leader has missed an acknowledgement, the member discards the first message too.
+        # The timeout grows, because the link may need that long for one message.
+        seconds = _FIRST_MESSAGE_TIMEOUT_SECONDS * restart.restart_count + restart.stopped_seconds
+        return _Progress(seconds, index) if lag_count >= _MINIMUM_LAG_COUNT else None
