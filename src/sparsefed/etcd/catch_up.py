@@ -37,7 +37,7 @@ _READ_ENTRY_COUNT = 16
 class _Progress(NamedTuple):
     timeout_seconds: float
     """After this time without a change, the member restarts."""
-    index: int
+    log_index: int
     revision: int = 0
 
 
