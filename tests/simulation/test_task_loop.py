@@ -1,8 +1,10 @@
 import socket
+import threading
 from selectors import EVENT_READ
 
 import pytest
 
+from sparsefed.simulation.devices.power import PowerLoss
 from sparsefed.simulation.devices.task_loop import SuspendableCall, TaskLoop
 
 
@@ -113,20 +115,24 @@ def test_cancelled_call_unwinds():
     assert events == ["unwound"]
 
 
-def test_computation_yields_to_ready_sockets_but_not_to_deferred_tasks(sockets):
-    loop, events = TaskLoop(), []
+def test_computations_run_at_once_while_sockets_are_served(sockets):
+    loop, barrier, events = TaskLoop(thread_count=2), threading.Barrier(3), []
     receiver, sender = sockets
 
-    def compute(name):
-        loop.wait_for_ready_tasks()
-        sender.send(name)
-        loop.run_ready_tasks()
-        events.append(name.upper())
+    def compute():
+        sender.send(b"x")
+        barrier.wait(600)
+        raise PowerLoss
+
+    def run_computation():
+        with pytest.raises(PowerLoss):
+            loop.run_computation(compute)
+        events.append("raised")
 
     def receive():
-        for _ in range(2):
-            assert loop.wait_for_socket(receiver, EVENT_READ, 600)
-            events.append(receiver.recv(10))
+        assert loop.wait_for_socket(receiver, EVENT_READ, 600)
+        events.append("received")
+        barrier.wait(600)
 
-    loop.run_tasks([lambda: compute(b"a"), lambda: compute(b"b"), receive])
-    assert events == [b"a", b"A", b"b", b"B"]
+    loop.run_tasks([run_computation, run_computation, receive])
+    assert events == ["received", "raised", "raised"]

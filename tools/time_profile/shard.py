@@ -9,8 +9,9 @@ import json
 import os
 import selectors
 import sys
+import threading
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from functools import wraps
 from pathlib import Path
 
@@ -52,13 +53,25 @@ class PhaseRecorder:
     def __init__(self, file):
         self._file = file
         self._seconds, self._call_counts = Counter(), Counter()
-        self._stack, self._requests = [], []
-        self._phase_start = 0.0
+        self._cpu_seconds, self._stacks, self._requests = Counter(), defaultdict(list), []
+        self._lock, self._phase_start, self._switch_time = threading.Lock(), 0.0, 0.0
+
+    def _switch_activity(self, name):
+        """Enter `name`, or with None leave the innermost. Concurrent activities share the time."""
+        with self._lock:
+            names = [stack[-1] for stack in self._stacks.values() if stack]
+            names = [each for each in names if each != "waiting_for_gateway"] or names
+            seconds = (now := time.perf_counter()) - self._switch_time
+            for each in names:
+                self._seconds[each] += seconds / len(names)
+            self._switch_time, stack = now, self._stacks[threading.get_ident()]
+            stack.append(name) if name else stack.pop()
 
     def wrap_phase(self, name, function):
         @wraps(function)
         def run_phase(*arguments, **options):
             self._seconds, self._call_counts, self._requests = Counter(), Counter(), []
+            self._cpu_seconds = Counter()
             start, cpu_start = time.time(), time.process_time()
             self._phase_start = time.perf_counter()
             result = function(*arguments, **options)
@@ -69,6 +82,7 @@ class PhaseRecorder:
                 "end": time.time(),
                 "cpu_seconds": time.process_time() - cpu_start,
                 "seconds": self._seconds,
+                "training_cpu_seconds": self._cpu_seconds["training"],
                 "call_counts": self._call_counts,
                 "requests": self._requests,
             }
@@ -80,16 +94,14 @@ class PhaseRecorder:
     def wrap_activity(self, name, function):
         @wraps(function)
         def run_activity(*arguments, **options):
-            self._stack.append(name)
-            start = time.perf_counter()
+            self._switch_activity(name)
+            cpu_start = time.thread_time()
             try:
                 return function(*arguments, **options)
             finally:
-                seconds = time.perf_counter() - start
-                self._seconds[self._stack.pop()] += seconds
+                self._switch_activity(None)
                 self._call_counts[name] += 1
-                if self._stack:
-                    self._seconds[self._stack[-1]] -= seconds
+                self._cpu_seconds[name] += time.thread_time() - cpu_start
 
         return run_activity
 

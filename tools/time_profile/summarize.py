@@ -120,7 +120,9 @@ def print_node(log_path, start, end):
 def print_limits(records, shard_count, merge_delays):
     """Both assume that the work is spread perfectly, and that no request takes any time."""
     cpu_seconds = sum(x["cpu_seconds"] for x in records if x["phase"] not in ("enroll", "join"))
-    training_seconds = sum(record["seconds"].get("training", 0) for record in records)
+    training_seconds = sum(
+        x.get("training_cpu_seconds", x["seconds"].get("training", 0)) for x in records
+    )
     for name, shard_seconds, merge_seconds in (
         ("limit", cpu_seconds, sum(merge_delays)),
         ("training and roofline", training_seconds, MERGE_ROOFLINE_SECONDS * len(merge_delays)),

@@ -34,12 +34,18 @@ def collect_verdicts(writer: HistoryWriter, client: OperatorClient) -> None:
 
 
 def collect_cluster_state(
-    writer: HistoryWriter,
+    writer: HistoryWriter, client: OperatorClient, device_ids: Collection[str] = ()
+) -> None:
+    writer.record_claim(read_cluster_state(client, writer.description.shell_bounds, device_ids))
+
+
+def read_cluster_state(
     client: OperatorClient,
+    shell_bounds: tuple[int, ...],
     device_ids: Collection[str] = (),
     download_part: slice = ALL_DOWNLOADS,
-) -> None:
-    """Record the versions and the staged updates. Call it once all shards' devices have stopped.
+) -> events.ClusterObserved:
+    """Return the versions and the staged updates. Call it once all shards' devices have stopped.
 
     `device_ids` are those of all shards, if the cluster may have others. Shards that all call it
     can each download the newest version, and `download_part` of the other selected ones.
@@ -55,7 +61,7 @@ def collect_cluster_state(
         named = {*status.rollouts.tags.values(), *status.rollouts.pins.values()} - {0}
         selected = sorted({*_select_evenly(retained), *named})
         downloads = tuple(
-            _download_version(client, version, writer.description.shell_bounds)
+            _download_version(client, version, shell_bounds)
             for version in selected[:-1][download_part] + selected[-1:]
         )
         # A commit in the meantime moves the staged updates and the retention window.
@@ -64,10 +70,8 @@ def collect_cluster_state(
     versions = tuple(map(_create_claim, records))
     epoch = client.request("GET", "/v1/epoch", None, Epoch)
     other_count = _count_other_devices(client, device_ids)
-    writer.record_claim(
-        events.ClusterObserved(
-            versions, downloads, staged, epoch.epoch_id, epoch.first_version, other_count
-        )
+    return events.ClusterObserved(
+        versions, downloads, staged, epoch.epoch_id, epoch.first_version, other_count
     )
 
 

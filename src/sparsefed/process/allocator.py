@@ -13,7 +13,7 @@ def configure_allocator() -> None:
 
 def retain_freed_memory() -> None:
     """Keep glibc from unmapping arrays, whose pages the next contact would fault in again."""
-    _set_options({_M_MMAP_MAX: 0, _M_TRIM_THRESHOLD: 1 << 29})
+    _set_options({_M_MMAP_MAX: 0, _M_TRIM_THRESHOLD: 1 << 29, _M_ARENA_MAX: 1})
 
 
 def release_free_memory() -> None:

@@ -18,7 +18,8 @@ class DeviceScheduler:
     Requests then reach the gateways together and share their transactions and fsyncs. One contact
     after the other costs the cluster several times as much CPU (journal/simulator-speed.md).
     With `overlaps_training`, a device trains as soon as it has its reply, and otherwise once the
-    whole group has.
+    whole group has. If the task loop has threads, there are no stages, and the widest devices start
+    first.
     """
 
     def __init__(
@@ -58,13 +59,21 @@ class DeviceScheduler:
             self._task_loop.wait_for_ready_tasks()
             return run_steps(device)
 
+        def run_all_steps(device: SimulatedDevice) -> bool:
+            while run_steps(device):
+                pass
+            return False
+
         indices = []
         while self._queue and self.due_time < end_time:
             indices.append(heapq.heappop(self._queue)[1])
         self.acknowledged_count -= self._count_acknowledgements(indices)
+        run_first_stage = check_in_and_train if self._overlaps_training else run_steps
+        if self._task_loop.has_threads:
+            indices.sort(key=lambda index: -self._devices[index].profile.tier)
+            run_first_stage = run_all_steps
         waiting = deque(self._devices[index] for index in indices)
         while waiting:
-            run_first_stage = check_in_and_train if self._overlaps_training else run_steps
             connected = self._run_stage(waiting, run_first_stage)
             while connected:
                 connected = self._run_stage(connected, run_steps)

@@ -222,6 +222,7 @@ class FederatedDevice(SimulatedDevice):
         link, manifest = self._link, self._context.setup.manifest
         agent_type = get_agent_type(self._defect)
         self._agent = agent_type(self._credential, manifest, self._storage, self._recorder)
+        self._agent.run_computation = self._context.task_loop.run_computation
         forecaster = self._forecaster = self._create_forecaster(lambda: link.time)
         self._host = SimulatedHost(
             link,
@@ -238,13 +239,7 @@ class FederatedDevice(SimulatedDevice):
             link.start_request,
             REQUEST_TIMEOUT_SECONDS,
         )
-        trainer = TimedTrainer(
-            forecaster,
-            link,
-            self.profile.training_seconds,
-            self._defect,
-            self._context.task_loop.run_ready_tasks,
-        )
+        trainer = TimedTrainer(forecaster, link, self.profile.training_seconds, self._defect)
         seed = int(self._generator.integers(2**63))
         renewal = CredentialRenewal(self._agent, transport, self._renewal_file)
         self._runner = Runner(

@@ -4,6 +4,7 @@ import dataclasses
 import math
 from collections.abc import Callable
 from enum import Enum, auto
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -133,21 +134,11 @@ class SimulatedHost(Host):
 
 
 class TimedTrainer:
-    """Charges simulated time for each step of `trainer`: `training_seconds` for all of them.
-
-    It calls `run_other_devices` before each step of the built-in forecaster. Another trainer may
-    share state between devices.
-    """
+    """Charges simulated time for each step of `trainer`: `training_seconds` for all of them."""
 
     def __init__(
-        self,
-        trainer: Trainer,
-        link: Link,
-        training_seconds: float,
-        defect: Defect | None,
-        run_other_devices: Callable[[], None],
+        self, trainer: Trainer, link: Link, training_seconds: float, defect: Defect | None
     ) -> None:
-        self._run_other_devices = run_other_devices
         self._trainer = trainer
         self._link = link
         self._training_seconds = training_seconds
@@ -169,8 +160,6 @@ class TimedTrainer:
             if not should_continue():
                 return False
             self._link.advance_time(self._training_seconds / step_count)
-            if isinstance(self._trainer, Forecaster):
-                self._run_other_devices()
             return True
 
         self._link.check_power()
@@ -197,7 +186,16 @@ class TimedTrainer:
         return None if measure_ratio is None else measure_ratio(weights, shell_count)
 
 
-class UnclippedAgent(Agent):
+class SimulatedAgent(Agent):
+    """Passes each training to `run_computation`, so that a shard's devices can train at once."""
+
+    run_computation: Callable[[Callable[[], None]], None]
+
+    def train(self, trainer: Trainer, reply: Reply, should_continue: Callable[[], bool]) -> None:
+        self.run_computation(partial(super().train, trainer, reply, should_continue))
+
+
+class UnclippedAgent(SimulatedAgent):
     """Ignores the coordinator's bound on the norm of an update."""
 
     def train(self, trainer: Trainer, reply: Reply, should_continue: Callable[[], bool]) -> None:
@@ -208,5 +206,5 @@ class UnclippedAgent(Agent):
         super().train(trainer, reply, should_continue)
 
 
-def get_agent_type(defect: Defect | None) -> type[Agent]:
-    return UnclippedAgent if defect and defect.kind is DefectKind.UNCLIPPED else Agent
+def get_agent_type(defect: Defect | None) -> type[SimulatedAgent]:
+    return UnclippedAgent if defect and defect.kind is DefectKind.UNCLIPPED else SimulatedAgent

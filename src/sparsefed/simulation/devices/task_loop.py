@@ -1,7 +1,7 @@
 """Runs blocking device code concurrently on one thread.
 
 Threads would spend a large share of a shard's time on handing over the GIL
-(journal/simulator-speed.md).
+(journal/simulator-speed.md). Only the long operations on a large model gain from them.
 """
 
 import selectors
@@ -9,9 +9,12 @@ import socket
 import time
 from collections import deque
 from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 from greenlet import getcurrent, greenlet
+
+from sparsefed.units import SECONDS_PER_HOUR
 
 
 class _SocketWaiter(NamedTuple):
@@ -53,11 +56,28 @@ class SuspendableCall:
 class TaskLoop:
     """Each task is a greenlet, which runs until it calls one of the `wait` methods."""
 
-    def __init__(self) -> None:
+    def __init__(self, thread_count: int = 0) -> None:
+        self._executor = ThreadPoolExecutor(thread_count) if thread_count else None
         self._main = getcurrent()
         self._selector = selectors.DefaultSelector()
         self._idle_waiters: list[greenlet] = []
         self._deferred_tasks: deque[greenlet] = deque()
+
+    @property
+    def has_threads(self) -> bool:
+        return self._executor is not None
+
+    def run_computation(self, function: Callable[[], None]) -> None:
+        """Call `function`, in a thread if there is one. It must share no state with other tasks."""
+        if self._executor is None:
+            return function()
+        future = self._executor.submit(function)
+        receiver, sender = socket.socketpair()
+        future.add_done_callback(lambda _: sender.close())
+        with receiver:
+            while not self.wait_for_socket(receiver, selectors.EVENT_READ, SECONDS_PER_HOUR):
+                pass
+        return future.result()
 
     def run_tasks(self, functions: Iterable[Callable[[], None]]) -> None:
         """Return when all `functions` have returned. Raise the first exception of any of them."""
@@ -87,15 +107,6 @@ class TaskLoop:
         """Return once no socket is ready, so that the caller computes while the others wait."""
         self._deferred_tasks.append(getcurrent())
         self._main.switch()
-
-    def run_ready_tasks(self) -> None:
-        """Interrupt a computation for the tasks whose sockets are ready, and for no deferred one.
-
-        A download exceeds its socket's buffer, and would otherwise stall until the end.
-        """
-        if self._selector.get_map() and self._selector.select(0):
-            self._deferred_tasks.appendleft(getcurrent())
-            self._main.switch()
 
     def wait_until_idle(self) -> None:
         """Return once no task waits for a socket, so that the caller may block the thread."""

@@ -1,5 +1,6 @@
 """Runs one shard of a scenario, in this process, against a running cluster."""
 
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -9,6 +10,7 @@ from sparsefed.coordinator.fleet.records import Window
 from sparsefed.errors import InputError
 from sparsefed.process.allocator import retain_freed_memory
 from sparsefed.simulation.run.clock import ClockClient
+from sparsefed.simulation.run.daemon_call import start_daemon_call
 from sparsefed.simulation.run.local_run import RunOptions
 from sparsefed.simulation.run.progress import ProgressDisplay
 from sparsefed.simulation.run.shard import Shard, ShardAssignment
@@ -74,7 +76,7 @@ def _run_windows(
         end_time = min(window.end, setup.end_time)
         progress = shard.run_window(window.start, end_time)
         display.show_day(setup.get_day(end_time), progress.acknowledged_count)
-        next_window = clock.start_finishing(window)
+        next_window = start_daemon_call(partial(clock.finish_window, window))
         shard.prefetch_contacts(next_window.done)
         window = next_window.result()
     shard.run_window(setup.end_time, setup.end_time)  # The evaluations of any missed windows.

@@ -3,7 +3,6 @@
 import contextlib
 import math
 import threading
-from concurrent.futures import Future
 from typing import Self
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig, create_operator_client
@@ -65,19 +64,6 @@ class ClockClient:
     ) -> Window:
         """Return the next window, once all participants and the leader have finished this one."""
         return self._wait_for_window_after(window.index, wall_clock_errors)
-
-    def start_finishing(self, window: Window) -> Future[Window]:
-        """Call `finish_window` in a thread. It is a daemon, so that it delays no interrupt."""
-        future = Future[Window]()
-
-        def finish_window() -> None:
-            try:
-                future.set_result(self.finish_window(window))
-            except Exception as error:
-                future.set_exception(error)
-
-        threading.Thread(target=finish_window, name="clock", daemon=True).start()
-        return future
 
     def _wait_for_window_after(self, index: int, wall_clock_errors: tuple[float, ...]) -> Window:
         options = WindowOptions(self._early_seal_cohort_limit, wall_clock_errors)

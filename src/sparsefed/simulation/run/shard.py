@@ -14,8 +14,8 @@ import msgspec
 from sparsefed.audit.collector import (
     ALL_DOWNLOADS,
     HistoryRecorder,
-    collect_cluster_state,
     collect_verdicts,
+    read_cluster_state,
 )
 from sparsefed.audit.events import RunDescription
 from sparsefed.audit.history import HistoryWriter
@@ -26,6 +26,7 @@ from sparsefed.budget.settings import get_mode
 from sparsefed.cluster.config.cluster_config import ClusterConfig, create_operator_client
 from sparsefed.coordinator.impact.history import RETAINED_DAY_COUNT
 from sparsefed.device.transport import StatusError, create_ssl_context
+from sparsefed.process.cores import count_usable_cores
 from sparsefed.protocol.credentials import Credential
 from sparsefed.simulation.devices.device import ShardContext, SimulatedDevice
 from sparsefed.simulation.devices.device_scheduler import DeviceScheduler
@@ -35,6 +36,7 @@ from sparsefed.simulation.devices.prefetch import AssignmentPredictor
 from sparsefed.simulation.devices.task_loop import TaskLoop
 from sparsefed.simulation.evaluation import results
 from sparsefed.simulation.evaluation.quality import select_evaluated_devices
+from sparsefed.simulation.run.daemon_call import start_daemon_call
 from sparsefed.simulation.run.evaluation_queue import EvaluationQueue
 from sparsefed.simulation.scenario.definition import FleetEvent
 from sparsefed.simulation.scenario.fleet import DeviceProfile
@@ -44,6 +46,9 @@ _MAXIMUM_RETRY_SECONDS = 0.5
 # A device that reads late, while another trains, can get a segment twice (a tail loss probe). On a
 # smaller budget, those 800 bytes would change its assignments.
 _MINIMUM_OVERLAP_DAILY_BYTES = 1_000_000
+# The operations on a smaller model are so short that threads would mostly wait for the GIL.
+_MINIMUM_THREADED_PARAMETER_COUNT = 8_000_000
+_MAXIMUM_TRAINING_THREAD_COUNT = 4
 
 
 @dataclass(frozen=True)
@@ -87,9 +92,10 @@ class Shard:
         self._evaluations = EvaluationQueue(
             setup, forecasts_path if assignment.writes_forecasts else None
         )
-        self._task_loop, self._assignments = TaskLoop(), AssignmentPredictor()
-        self._devices = self._create_devices()
         overlaps_training = setup.daily_bytes >= _MINIMUM_OVERLAP_DAILY_BYTES
+        self._task_loop = TaskLoop(_choose_training_thread_count(setup) if overlaps_training else 0)
+        self._assignments = AssignmentPredictor()
+        self._devices = self._create_devices()
         self._scheduler = DeviceScheduler(
             self._devices, self._task_loop, assignment.group_size, overlaps_training
         )
@@ -125,13 +131,20 @@ class Shard:
         """End the run. Every shard of it must have run its last window."""
         numbers = [credential.device_number for credential in self._assignment.credentials]
         records = self._client.get_device_records(numbers)
+        bounds, device_ids = self._setup.manifest.shell_bounds, self._setup.telemetry.device_ids
+        # The cluster takes seconds to compute the versions, and so do the devices' residuals.
+        read_state = partial(read_cluster_state, self._client, bounds, device_ids, download_part)
+        cluster_state = start_daemon_call(read_state) if observes_cluster else None
         for device, record in zip(self._devices, records, strict=True):
             device.shut_down()
             if isinstance(device, FederatedDevice):
                 device.count_impact()
             device.totals.is_quarantined = record.quarantine is not None
+        claim = cluster_state.result() if cluster_state else None
         collect_verdicts(self._history, self._client)
-        cluster = self._observe_cluster(download_part) if observes_cluster else None
+        if claim:
+            self._history.record_claim(claim)
+        cluster = self._summarize_cluster() if observes_cluster else None
         self._history.close()
         self._client.close()
         results.write_result(self._assignment.output_directory, self._create_result(cluster))
@@ -208,9 +221,7 @@ class Shard:
             self._scheduler.acknowledged_count,
         )
 
-    def _observe_cluster(self, download_part: slice) -> results.ClusterSummary:
-        device_ids = self._setup.telemetry.device_ids
-        collect_cluster_state(self._history, self._client, device_ids, download_part)
+    def _summarize_cluster(self) -> results.ClusterSummary:
         records = self._client.list_versions()
         versions = [
             results.VersionSummary(self._setup.get_day(record.time), sum(record.moves.sizes))
@@ -243,6 +254,14 @@ class Shard:
             usage=self._usage,
             scenario=msgspec.to_builtins(scenario, str_keys=True),
         )
+
+
+def _choose_training_thread_count(setup: RunSetup) -> int:
+    """A round waits for its busiest shard, which can use the cores that the others have left."""
+    is_large = setup.manifest.parameter_count >= _MINIMUM_THREADED_PARAMETER_COUNT
+    if not is_large or setup.scenario.model.factory:  # An own model may have global state.
+        return 0
+    return min(count_usable_cores(), _MAXIMUM_TRAINING_THREAD_COUNT)
 
 
 def _describe_run(assignment: ShardAssignment) -> RunDescription:
