@@ -54,7 +54,7 @@ async def update_pace(
 
 async def _start_fast_pace(fleet: FleetScanner, view: ClusterView, now: float) -> Progress | None:
     """Wait until most devices have data. After a few versions, do so at the normal pace."""
-    if (scan := await fleet.poll_scan(dataclasses.replace(view, time=now))) is None:
+    if (scan := await _get_recent_scan(fleet, view, now, reuse_seconds=0)) is None:
         return None
     plan, progress = view.control.plan, view.control.progress
     if not _lacks_data(scan):
@@ -72,8 +72,10 @@ def _lacks_data(scan: FleetScan) -> bool:
     return 2 * count > total.connected_count or not total.connected_count
 
 
-async def _get_recent_scan(fleet: FleetScanner, view: ClusterView, now: float) -> FleetScan | None:
-    if fleet.latest and now - fleet.latest.view.time <= _SCAN_REUSE_SECONDS:
+async def _get_recent_scan(
+    fleet: FleetScanner, view: ClusterView, now: float, reuse_seconds: float = _SCAN_REUSE_SECONDS
+) -> FleetScan | None:
+    if fleet.latest and now - fleet.latest.view.time <= reuse_seconds:
         return fleet.latest
     return await fleet.poll_scan(dataclasses.replace(view, time=now))
 
