@@ -35,4 +35,11 @@ repeat, so the ledger, not the wire, counts the rest of it twice.
 40,000). The meter reported each excess. A device cannot refuse copies, so a larger factor only moves that limit.
 `test_budget_holds_if_the_link_delivers_many_copies_of_each_packet` is expected to fail.
 
+Two later attempts were left out. On a link with two copies and delays of up to 0.3 s, 21 of 30 devices exceeded 20,000 bytes, by up to 37%. The meter showed no excess for 4 of them.
+
+| Attempt | Result | Why it was left out |
+|---|---|---|
+| A device that sees n copies reports all but 1/n of its spare bytes as spent | None of 10 exceeded 20,000 bytes, or 40,000 with three copies. With two copies and delays, 2 of 10 still exceeded 9,230, and 4 of 10 exceeded 40,000 | It does not remove the excess, probably because delayed copies have not arrived by the first check-in. At 9,230 bytes, a link that only duplicates then often got no download at all |
+| Never cap the charge on a link that both duplicates and reorders | 2 of 25 excesses stayed hidden | The meter showed a false excess for 10 of the 15 other devices |
+
 **Tests.** `test_budget_holds_if_the_link_duplicates_or_reorders_packets`, `test_meter_reports_the_excess_of_a_link_that_repeats_each_packet_four_times`.

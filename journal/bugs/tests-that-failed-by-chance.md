@@ -17,6 +17,10 @@ The comparison itself is unchanged.
 - The error page's proxy waited forever for the acknowledgement of its page, probably because the device's full buffer had dropped a segment. It now also takes two
   retransmission timeouts for a full window. The assertions are unchanged.
 
+That wait still hung in 1 of 44 later runs. A receiver that drops a segment for lack of memory announces a zero window, and the sender then seems to count no timeouts. With the
+device's buffer shrunk after the connection, 3 of the 4 scenarios hung. The proxy now takes a zero window for a full one too, and all 4 end. The natural hang did not recur in 625 runs
+with a probe, so its cause is inferred.
+
 **Result.** Beside a full run of the suite on 8 cores, the first two tests each passed 30 of 30 times, the first of them 10 times with each leader.
 
 **Cost.** With six workers on 8 cores, `.ci/run` took 40 minutes.
