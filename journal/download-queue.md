@@ -58,4 +58,23 @@ A download of over 16 kB takes a slot until its packets are acknowledged, its re
 turns it on, so about one round a minute overflows again.
 
 **What stands in the way.** The downloads' bytes: their mean roofline is 0.36 s of a check-in's 0.49. The first reply left 0.11 to 0.36 s after the round's start, while the gateways
-made handshakes and composed differences. [The prefetch](request-round-trips.md) addresses that, but was not measured on these machines.
+made handshakes and composed differences. [The prefetch](request-round-trips.md) shortens that.
+
+## The final code at the main job's size
+
+**The question for separate machines.** The real job sends about 105 MB of downloads per node, which can take longer than the queue's timeout. Do the timeout or the number of slots leave the link idle, or overflow it?
+
+The same layout on other hosts, with the code of `1f61bed3`, devices 8 to 20 versions behind, and 85 MB of downloads per node. Six alternating rounds each:
+
+| | The round's contacts, s: each round | Check-in, ms: median, p99 | Upload | Drops of the worst node |
+|---|---|---|---|---|
+| All changes off | 3.23, 2.48, 3.03, 2.64, 2.96, 2.83 | 880, 2,037 | 437, 1,421 | 8,500 |
+| Queue, view and confirmation | 2.16, 2.82, 2.15, 2.53, 2.05, 3.10 | 522, 1,874 | 135, 566 | 500 |
+| **Also the prefetch (kept)** | 2.49, 2.36, 2.17, 2.58, 2.71, 2.09 | 484, 1,622 | 146, 375 | 90 |
+| And a timeout of 3 s | 2.38, 2.32, 2.81, 2.19, 2.59, 2.70 | 532, 1,747 | 114, 396 | 0 |
+| And that with 14 slots | 2.04, 2.48, 2.42, 2.96, 2.37, 2.54 | 501, 1,619 | 197, 582 | 0 |
+
+Neither a longer timeout nor more slots gains anything. No node became slow in these 50 rounds. The check-in's median fell by 45%, but **its p99 by only 20%, which is not explained.**
+
+With real agents, in one run at `7e68e650`, an upload's median was 0.11 s instead of 0.17 to 0.25, but **a check-in still took 0.45 s**, against 0.41 to 0.66 on other hosts. No node became slow.
+The nodes dropped 0.7 to 1.7% of their packets. A shard that trains reads late, which counts toward that latency and frees the download's slot early.
