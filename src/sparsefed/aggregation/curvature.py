@@ -55,7 +55,7 @@ def update_factors(manifest: Manifest, factors: Floats, means: Floats) -> list[C
     def update_axis(elements: Floats, blocks: Floats) -> Spectrum:
         matrices = elements.reshape(*blocks.shape[:2], -1)
         # The constant keeps a factor out of the subnormal range, where arithmetic is slow.
-        matrices += (1 - FACTOR_DECAY) * (blocks @ blocks.mT - matrices) + 1e-30
+        matrices += (1 - FACTOR_DECAY) * (blocks @ blocks.swapaxes(-1, -2) - matrices) + 1e-30
         values, vectors = decompose(matrices / matrices.diagonal(0, 1, 2).mean(1)[:, None, None])
         return Spectrum(values.clip(0) + np.float32(_MINIMUM_EIGENVALUE), vectors)
 
@@ -63,7 +63,9 @@ def update_factors(manifest: Manifest, factors: Floats, means: Floats) -> list[C
         region, elements = part
         left, right = np.hsplit(elements.reshape(region.block_count, -1), [len(region.rows) ** 2])
         blocks = region.read_blocks(means)
-        return Curvature(region, update_axis(left, blocks), update_axis(right, blocks.mT))
+        return Curvature(
+            region, update_axis(left, blocks), update_axis(right, blocks.swapaxes(-1, -2))
+        )
 
     regions = list_regions(manifest)
     elements = np.split(factors, list(accumulate(map(_count_region_elements, regions))))

@@ -38,7 +38,7 @@ def decompose_factors(factors: Floats) -> tuple[Floats, Floats]:
     )
     if not is_converged or not np.isfinite(values).all():
         return np.linalg.eigh(factors)
-    return values.astype(np.float32), bases[:, :, :size].mT
+    return values.astype(np.float32), bases[:, :, :size].swapaxes(-1, -2)
 
 
 def _create_rows(row_count: int) -> Floats:

@@ -89,7 +89,7 @@ def _compute_metrics(spectrum: Spectrum) -> Floats:
     """Return a damped power of each factor, with a mean eigenvalue of 1."""
     values = spectrum.values**METRIC_POWER
     values = (values / values.mean(1, keepdims=True) + METRIC_DAMPING) / (1 + METRIC_DAMPING)
-    metrics: Floats = spectrum.vectors * values[:, None] @ spectrum.vectors.mT
+    metrics: Floats = spectrum.vectors * values[:, None] @ spectrum.vectors.swapaxes(-1, -2)
     return metrics
 
 
@@ -108,4 +108,4 @@ def _multiply_sparse(
     left_rows, right_rows = (np.zeros((len(left), rank_count, n), np.float32) for n in shape[1:])
     left_rows[numbers, ranks] = left[numbers, rows] * values[:, None]
     right_rows[numbers, ranks] = right[numbers, columns]
-    return left_rows.mT @ right_rows
+    return left_rows.swapaxes(-1, -2) @ right_rows

@@ -248,9 +248,9 @@ def _precondition_steps(
         (region, left, right), (rows, columns) = state.blocks[index], axis_roots[index]
         divisors = rows[:, :, None] * columns[:, None]
         divisors += compute_damping(rows.mean(1) * columns.mean(1))[:, None, None]
-        blocks = left.vectors.mT @ region.read_blocks(steps) @ right.vectors
+        blocks = left.vectors.swapaxes(-1, -2) @ region.read_blocks(steps) @ right.vectors
         blocks *= np.divide(rate, divisors, out=divisors)
-        region.write_blocks(steps, left.vectors @ blocks @ right.vectors.mT)
+        region.write_blocks(steps, left.vectors @ blocks @ right.vectors.swapaxes(-1, -2))
 
     for chunk, roots in zip(chunks, chunk_roots, strict=True):
         steps[chunk] *= rate / (roots + compute_damping(roots.mean()))
