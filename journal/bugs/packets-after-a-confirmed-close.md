@@ -19,7 +19,7 @@ A link that only reorders had the same mistake in smaller amounts, down to 0.977
 | Copies of the closing packets | The ratio of received to expected segments gives the number of copies, up to 5, and that gives the packets | 1,246 | 677 to 809 | 1,403 to 1,535 |
 | Retransmissions that the peer's FIN overtakes | After a segment out of order, the FIN waits for one retransmission timeout, so the counters see them | 10,022 to 10,148 | 5,329 | 8,661 |
 | One duplicate, if the response has only full segments | The FIN no longer counts as a byte of the response | 10,022 | 8,661 | 10,129 |
-| A FIN that crosses the reset, and the SACK option for a duplicate | 132 and 20 bytes | Not measured alone | | |
+| A late FIN that crosses the reset, and the SACK option for a duplicate | 132 bytes after a segment out of order, and 20 | Not measured alone | | |
 
 **Margins.** Each row has 39 runs, on two cores that other work overloaded. The limits are 0.2 to 1 for the first column, and at least 0.95 for the second.
 
@@ -32,9 +32,10 @@ A link that only reorders had the same mistake in smaller amounts, down to 0.977
 | 20,000, two copies, load balancer | 0.23 to 0.78 | 1.08 or more |
 
 The lowest shares are days on which the overload made a request time out. The file's other 63 days ran 9 to 11 times each, and the two closest to the budget over 40 times.
-They used at most 0.963 of it, and those with a lower limit of 0.2 at least 0.289.
+The 132 bytes then applied to every late FIN. With the final rule, 100 reordering days had at most 0.92 and at least 0.996.
+The other days used at most 0.963 of it, and those with a lower limit of 0.2 at least 0.289.
 
-**Cost.** Nothing on a clean link, except 132 bytes if the peer takes over 0.1 s to close. 726 bytes a connection on a link that duplicates. A close after a lost or reordered
+**Cost.** Nothing on a clean link. 726 bytes a connection on a link that duplicates. A close after a lost or reordered
 segment takes one retransmission timeout longer, at most 5 s.
 
 **Tests.** `test_meter_counts_the_copies_that_follow_a_confirmed_close`, whose two cases each failed 20 of 20 times before.

@@ -362,9 +362,10 @@ class MeteredSocket:
         if is_confirmed:
             wire_bytes += self._header_bytes
             stray_bytes = self._bound_closing_copy_bytes(counters)
-            if counters.state != _TCP_CLOSE:  # The peer's FIN can cross the reset.
-                stray_bytes += _CLOSING_PACKET_COUNT * self._header_bytes
+            if counters.state != _TCP_CLOSE:
                 stray_bytes += self._estimate_stray_bytes(self._count_in_flight_bytes(counters))
+                if counters.rcv_ooopack:  # The peer's FIN may be late, and then gets a reset.
+                    stray_bytes += _CLOSING_PACKET_COUNT * self._header_bytes
         elif counters.segs_in:
             wire_bytes += _CLOSING_PACKET_COUNT * self._header_bytes
             stray_bytes = self._bound_stray_bytes(counters, wire_bytes, has_ended)
