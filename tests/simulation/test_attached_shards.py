@@ -2,12 +2,15 @@ import contextlib
 import json
 import shutil
 import signal
+import threading
 
 import pytest
 
 from sparsefed.audit.history import find_histories
 from sparsefed.cli.main import main
+from sparsefed.device.agent import Agent
 from sparsefed.local_cluster.launcher import LocalCluster
+from sparsefed.simulation.run import attached
 from sparsefed.simulation.run.shard_layout import ShardLayout
 from sparsefed.simulation.scenario.setup import prepare_run
 from tests.support.histories import audit_in_parts
@@ -84,6 +87,33 @@ def test_run_survives_a_dead_shard_and_one_that_falls_behind(tmp_path, cluster, 
 
     assert main(list_arguments(tmp_path, 0)) == 1
     assert "shard 0 has already run" in capsys.readouterr().err
+
+
+def test_devices_that_train_in_threads_pass_the_audit(tmp_path, monkeypatch):
+    path = write_scenario(
+        tmp_path,
+        days=0.01,
+        fleet={"device_count": 16, "reboots_per_day": 200},
+        training={"daily_bytes": 10_000_000},
+        telemetry={"test_share": 0.02},
+    )
+    setup, train, threads = prepare_run(path), Agent.train, set()
+
+    def record_thread(*arguments):
+        threads.add(threading.current_thread())
+        train(*arguments)
+
+    monkeypatch.setattr(Agent, "train", record_thread)
+    monkeypatch.setattr(attached, "_MINIMUM_THREADED_PARAMETER_COUNT", 0)
+    monkeypatch.setattr(attached, "retain_freed_memory", lambda: None)
+    arguments = tmp_path / "cluster", 1, setup.manifest, setup.settings
+    with LocalCluster.create(*arguments, simulated_start_time=setup.start_time):
+        assert main([*list_arguments(tmp_path, 0), "--shard-count=1"]) == 0
+    assert main(["report", str(tmp_path / "output")]) == 0
+    report = json.loads((tmp_path / "output" / "report.json").read_text())
+    assert report["violations"] == report["audit_gaps"] == []
+    assert report["updates"]["applied"] > 16
+    assert threading.main_thread() not in threads
 
 
 def test_consecutive_ranks_of_a_tier_are_in_different_shards(tmp_path, cluster):

@@ -25,6 +25,10 @@ class Host:
         """Return Unix seconds. They may be wrong: they only shorten the wait after a reboot."""
         return time.time()
 
+    def wait_for_late_packets(self, seconds: float) -> None:
+        """Block before a connection that has reordered packets is closed."""
+        time.sleep(seconds)
+
     def is_busy(self) -> bool:
         """Return whether the device needs its processor for its real job."""
         return False

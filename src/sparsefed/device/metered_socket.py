@@ -394,7 +394,8 @@ class MeteredSocket:
             return False
         if counters.rcv_ooopack:
             # The peer's FIN can overtake its retransmissions, which no counter would then show.
-            time.sleep(min(_bound_round_trip_seconds(counters), _CONNECT_TIMEOUT_SECONDS))
+            seconds = min(_bound_round_trip_seconds(counters), _CONNECT_TIMEOUT_SECONDS)
+            self._host.wait_for_late_packets(seconds)
         self.start_request()
         seconds = min(self._compute_timeout_seconds(counters), _CONNECT_TIMEOUT_SECONDS)
         with suppress(OSError):

@@ -112,6 +112,9 @@ class SimulatedHost(Host):
     def get_wall_time(self) -> float:
         return self._link.time + self._skew_seconds
 
+    def wait_for_late_packets(self, seconds: float) -> None:
+        """The simulated link has none, and a sleep would block every device of the shard."""
+
     def has_training_data(self) -> bool:
         return self._forecaster.has_training_data()
 

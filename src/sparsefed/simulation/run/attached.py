@@ -21,6 +21,9 @@ from sparsefed.simulation.scenario.setup import RunSetup, create_setup
 _TIMEOUT_SECONDS = 600.0
 # Several shards record the cluster's versions, because any of them may die.
 _OBSERVER_COUNT = 8
+# With a smaller model or more threads, they mostly wait for the GIL (journal/simulator-speed.md).
+_MINIMUM_THREADED_PARAMETER_COUNT = 8_000_000
+_TRAINING_THREAD_COUNT = 2
 
 
 def run_attached_shard(
@@ -57,7 +60,7 @@ def run_attached_shard(
         (assignment,) = layout.enroll_shards(config, [shard_index])
         _check_devices_are_new(assignment)
         retain_freed_memory()
-        shard = Shard(assignment)
+        shard = Shard(assignment, _choose_training_thread_count(setup))
         _run_windows(setup, shard, clock, window, display)
         if clock.has_missed_windows or shard_index not in observers:
             # One that fell behind may have uploaded after the others recorded the cluster's state.
@@ -66,6 +69,13 @@ def run_attached_shard(
             download_part = slice(observers.index(shard_index), None, len(observers))
             shard.write_output(observes_cluster=True, download_part=download_part)
     return assignment.output_directory
+
+
+def _choose_training_thread_count(setup: RunSetup) -> int:
+    """A round waits for its busiest shard, which can use a core that another has left."""
+    is_large = setup.manifest.parameter_count >= _MINIMUM_THREADED_PARAMETER_COUNT
+    is_built_in = setup.scenario.model.factory is None  # An own model may have global state.
+    return _TRAINING_THREAD_COUNT if is_large and is_built_in else 0
 
 
 def _run_windows(

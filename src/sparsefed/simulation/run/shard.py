@@ -26,7 +26,6 @@ from sparsefed.budget.settings import get_mode
 from sparsefed.cluster.config.cluster_config import ClusterConfig, create_operator_client
 from sparsefed.coordinator.impact.history import RETAINED_DAY_COUNT
 from sparsefed.device.transport import StatusError, create_ssl_context
-from sparsefed.process.cores import count_usable_cores
 from sparsefed.protocol.credentials import Credential
 from sparsefed.simulation.devices.device import ShardContext, SimulatedDevice
 from sparsefed.simulation.devices.device_scheduler import DeviceScheduler
@@ -46,9 +45,6 @@ _MAXIMUM_RETRY_SECONDS = 0.5
 # A device that reads late, while another trains, can get a segment twice (a tail loss probe). On a
 # smaller budget, those 800 bytes would change its assignments.
 _MINIMUM_OVERLAP_DAILY_BYTES = 1_000_000
-# The operations on a smaller model are so short that threads would mostly wait for the GIL.
-_MINIMUM_THREADED_PARAMETER_COUNT = 8_000_000
-_MAXIMUM_TRAINING_THREAD_COUNT = 4
 
 
 @dataclass(frozen=True)
@@ -79,7 +75,7 @@ class ShardProgress(NamedTuple):
 class Shard:
     """Runs the devices, and applies fleet events and evaluations between their steps."""
 
-    def __init__(self, assignment: ShardAssignment) -> None:
+    def __init__(self, assignment: ShardAssignment, training_thread_count: int = 0) -> None:
         self._assignment = assignment
         setup = self._setup = assignment.setup
         self._client = create_operator_client(assignment.config, assignment.timeout_seconds)
@@ -93,7 +89,7 @@ class Shard:
             setup, forecasts_path if assignment.writes_forecasts else None
         )
         overlaps_training = setup.daily_bytes >= _MINIMUM_OVERLAP_DAILY_BYTES
-        self._task_loop = TaskLoop(_choose_training_thread_count(setup) if overlaps_training else 0)
+        self._task_loop = TaskLoop(training_thread_count if overlaps_training else 0)
         self._assignments = AssignmentPredictor()
         self._devices = self._create_devices()
         self._scheduler = DeviceScheduler(
@@ -254,14 +250,6 @@ class Shard:
             usage=self._usage,
             scenario=msgspec.to_builtins(scenario, str_keys=True),
         )
-
-
-def _choose_training_thread_count(setup: RunSetup) -> int:
-    """A round waits for its busiest shard, which can use the cores that the others have left."""
-    is_large = setup.manifest.parameter_count >= _MINIMUM_THREADED_PARAMETER_COUNT
-    if not is_large or setup.scenario.model.factory:  # An own model may have global state.
-        return 0
-    return min(count_usable_cores(), _MAXIMUM_TRAINING_THREAD_COUNT)
 
 
 def _describe_run(assignment: ShardAssignment) -> RunDescription:
