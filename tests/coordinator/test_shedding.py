@@ -9,7 +9,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from sparsefed.coordinator.gateway import device_listener, hello_filter, shedding
+from sparsefed.coordinator.gateway import connection_queue, device_listener, hello_filter, shedding
 from sparsefed.coordinator.gateway.connection_queue import ConnectionQueue
 from sparsefed.device.transport import select_ssl_context
 from sparsefed.network.listening import create_server_socket
@@ -120,6 +120,23 @@ async def test_gateway_filters_while_its_queue_is_long_and_serves_other_connecti
         [connection] = server.gateway.upload_deadlines
         with pytest.raises(FileNotFoundError):  # It has no filter that drops acknowledgements.
             connection._socket.setsockopt(socket.SOL_SOCKET, hello_filter._SO_DETACH_FILTER, 0)
+
+
+async def test_idle_connection_gives_way_to_a_deferrable_one_at_the_limit(
+    unstarted_server,  # noqa: F811
+    monkeypatch,
+):
+    monkeypatch.setattr(device_listener, "MAXIMUM_CONNECTION_COUNT", 1)
+    monkeypatch.setattr(connection_queue, "_OVERLOAD_WAIT_SECONDS", 3600)
+    server = unstarted_server
+    await server.start()
+    await server.connect()
+
+    with contextlib.ExitStack() as stack:
+        hello = create_client_hello(server.tls_context, is_deferrable=True)
+        (client := send_data(stack, server.address, hello)).setblocking(False)
+
+        assert await asyncio.get_running_loop().sock_recv(client, 1) == b"\x16"  # A ServerHello.
 
 
 @pytest.mark.parametrize("index", [0, 1])

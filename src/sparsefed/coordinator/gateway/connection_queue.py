@@ -72,15 +72,17 @@ class ConnectionQueue:
                     connected_socket.close()
 
     def shed_connections(self, count: int) -> int:
-        """Close up to `count` deferrable or overdue ones, oldest first. Return how many remain."""
-        while count > 0 and (self.deferrable or self.regular.is_overloaded()):
+        """Close up to `count` old ones during an overload. Return the rest of `count`."""
+        while count > 0 and self.is_overloaded():
             (self.deferrable or self.regular).popleft()[0].close()
             count -= 1
         return count
 
-    def close_newest(self) -> None:
-        """Close the regular connection that has arrived last, if there is one."""
-        if self.regular:
+    def close_connection(self) -> None:
+        """Close the oldest deferrable connection, or else the newest one."""
+        if self.deferrable:
+            self.deferrable.popleft()[0].close()
+        elif self.regular:
             self.regular.pop()[0].close()
 
     def close_all(self) -> None:

@@ -173,7 +173,7 @@ class Listener:
             if self._idle_connections:
                 next(iter(self._idle_connections)).close()
             else:
-                queue.close_newest()  # The device tries another node.
+                queue.close_connection()  # The device tries another node.
         if self._start_timer is None:
             self._start_timer = self._loop.call_soon(self._start_connections)
 
