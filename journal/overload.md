@@ -107,5 +107,78 @@ waiting connections first, and closes deferrable ones first. Agents of 0.3.1 mar
 
 ## The collapse at three times the capacity
 
-**Question for a 32-core VM:** with three nodes on a core each and seven cores of load, which share of the peak remains at three and five times the capacity, and where
+**Question for a 32-core VM:** with three nodes on a core each, which share of the peak remains at three and five times the capacity, and where
 does the gateway's time go? Eight shared cores cannot generate 50,000 connections a second beside the nodes.
+
+The load is open-loop, with 1,625,000 parameters. 50 contacts/s upload generated updates, and the rest are deferrable downloads that behave like agents of 0.4.0:
+one hedge and four attempts, so five connections for each contact that is not served. The host's speed varied by a third between runs, so shares are of each run's own peak.
+
+### What a connection costs that is not served
+
+CPU time of one Python process on loopback, on a busy machine, two or three runs each. A served contact costs its node about 1,000 µs.
+
+| Treatment | µs | Connections of a contact |
+|---|---|---|
+| `socket.accept`, a peek, and a close after the client's reset | 17.5 to 18.7 | 5 |
+| The same without the Python wrapper of the socket | 14.6 to 15.3 | 5 |
+| The same with a bare descriptor, and `ctypes` for the peek | 15.1 to 15.5 | 5 |
+| Without the peek | 12.5 to 13.4 | 5 |
+| A reset at once | 21.9 to 22.3 | 4 |
+| 7 bytes of a TLS alert, and a reset | 27.7 to 29.2 | 4; 2 for an agent that knows the alert |
+
+So the alert, which was the obvious signal, was not built: it is the dearest treatment, and released agents answer it with their next connection.
+
+**The first attempt failed.** It emptied the kernel's queue in every iteration, classified each connection once, and dropped the wrapper (`b740c05e`). One run kept 55% of the peak at
+three times and 18% at five times, with 90% and 34% of the turns. Accepting and closing took 52% and 81% of the gateway, 33 µs a connection, because at its limit
+it closes connections whose clients still wait. Even 13 µs would be a third of the core at five times. No code in the process can reach the goal.
+
+### Dropping in the kernel
+
+An agent's ClientHello is the last packet of TCP's handshake, so the listening socket's filter sees the mark before a connection exists. `hello_filter.py` drops a share of
+them, and `shedding.py` sets that share four times a second. Dropping SYNs is simpler but has no priorities, so it is kept for an overload of unmarked connections.
+
+Alternating runs, with phases of only 15 to 17 s:
+
+| | `e6d7c404` | `6d7fc561` |
+|---|---|---|
+| Peak, contacts/s | 3,147, 3,254 | 2,797, 3,167 |
+| At three times, % of the peak | 42, 39 | 94, 85 |
+| At five times | 41, 46 | 86, **79** |
+| Turns acknowledged at three and five times, % | 61, 61 and 36, 51 | 100, 100 and 99, 100 |
+| Gateways' cores at 2,730 offered | 2.43, 2.38 | 2.48, 2.34 |
+
+The first of the three pairs is left out, because both ramps stopped early, at 841 and 1,967 contacts/s. Its new code then served 2,296 of 5,901 and 2,204 of 9,835.
+
+Single runs at `8b3a3ad6`:
+
+- The reproduction, unchanged, with 35 s at three times: 2,382 of a peak of 2,610 (91%), every turn, and a p99 of 0.6 s in the fifth 10 s after the load fell. 7,502 updates were exact.
+- With unlimited retries, a backlog of 147,000 fell to 63,000 within 50 s at 70% load, with a goodput above the earlier peak and 99% of the turns. During the overload
+  itself it served 67%, while the generator was 2.7 s late.
+
+### What still stands in the way
+
+**Loopback flatters the filter.** There the sender's core pays for receiving a packet, and a dropped ClientHello is sent again three to seven times. With a veth for each node, and RPS that
+puts its packets on its one core (single runs side by side, 240,000 devices, which cap the rate at five times):
+
+| | Three times, % of the peak | Turns, % | Five times | Turns, % |
+|---|---|---|---|---|
+| `e6d7c404` | 42 | 15 | 36 | 23 |
+| `8b3a3ad6` | **50** | **71** | 83 | 99 |
+
+So the goal is missed where one core also handles every packet. The 50% is not explained, and no profile of the kernel was taken. It fell in the 27 s in which the backlog was growing,
+when most attempts are young and retransmit most often. An earlier run of this kind, whose ramp met the nodes' compilation, served 1,338 and then 759 contacts/s. Separate machines were not tried.
+
+The retransmissions also cost a shed device up to 7 kB for five attempts, by calculation. They are its own packets, which the meter counts, and only budgets of 1 MB have the mark.
+
+**Not measured alone:** the deferrable hedges, the pause of 15 to 30 s after a second timeout (three connections instead of five), and the dropping of SYNs for agents of 0.3.1.
+The load above has none of them. A fleet without marks has no priorities, so its turns share the losses.
+
+**A leader fault at the peak still sheds contacts.** `bench fleet --fault pause-leader --parameter-count 1625000 --device-count 200000 --contacts-per-second 1000 --duration-seconds 27
+--gateway-count 2 --process-count 4` on 14 cores, beside the runs above:
+
+| | Shed, % | Retries | p99 of the next 10 s | CPU ms a contact |
+|---|---|---|---|---|
+| `e6d7c404` | 46, 25, 25 | 33,919, 18,103, 18,813 | 14.6, 7.2, 11.2 | 4.43, 3.97, 3.79 |
+| `6d7fc561` | 27, 23, 23 | 26,028, 13,574, 10,105 | 17.0, 6.5, 6.5 | 4.32, 3.85, 3.64 |
+
+Every contact there is a turn, so nothing can be deferred, and the generator was 0.4 to 1.2 s late. The two causes in [the standby's entry](standby.md) are still not separated.
