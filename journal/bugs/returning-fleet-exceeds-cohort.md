@@ -8,7 +8,7 @@
 all ranks wrap around the small rings, so each slot schedules a large part of the fleet, and books it again for the next period.
 
 **Fix.** Expiry counts the enrolled devices. Under a reduced plan, overdue and new devices form groups of at most half a cohort, one for each period, and each
-books its next contact in its group's period, within about 3 hours. In one run of the same case, 1,122 devices got an assignment.
+books its next contact in its group's period, [at most 3 hours later than usual](return-group-delays-rollback.md). In one run of the same case, 1,122 devices got an assignment.
 
 **Cost.** If few of a large enrolled fleet take part, a new or overdue one of them waits for its group. A device that has returned follows the reduced plan,
 so the bound needs the leader to count the participants again within about two periods.

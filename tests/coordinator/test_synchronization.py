@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from sparsefed.aggregation.screening import Assessment, UpdateScreen
+from sparsefed.budget.planner import SYNCHRONIZATION_SECONDS
 from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings
 from sparsefed.budget.sites import SiteSettings
@@ -183,6 +184,14 @@ async def test_replies_spread_boots_and_the_retries_of_downloads(fleet, monkeypa
         assert reply.is_next_deferrable == (record.progress.is_download_only and is_affordable)
 
 
+async def reduce_plan(harness, participant_count):
+    view = await harness.read_view()
+    control = replace(view.control, participant_counts={128: participant_count})
+    control = refresh_plan(harness.context.manifest, dataclasses.replace(view, control=control))
+    assert await write_observations(harness.context, view, control)
+    return view, control
+
+
 @pytest.mark.parametrize("has_history", [True, False])
 async def test_fleet_that_returns_to_a_reduced_plan_does_not_exceed_the_cohort(
     tmp_path, monkeypatch, has_history
@@ -192,10 +201,7 @@ async def test_fleet_that_returns_to_a_reduced_plan_does_not_exceed_the_cohort(
     harness = await CoordinatorHarness.create(tmp_path, (128,) * DEVICE_COUNT, settings)
     for device in harness.devices if has_history else ():
         await device.check_in()
-    view = await harness.read_view()
-    control = replace(view.control, participant_counts={128: 2})
-    control = refresh_plan(harness.context.manifest, dataclasses.replace(view, control=control))
-    assert await write_observations(harness.context, view, control)
+    view, control = await reduce_plan(harness, 2)
     schedule = scheduler.Schedule(control.plan, control.schedule_origin)
     slot = schedule.get_slot(view.time + SECONDS_PER_HOUR) + 4
     await harness.advance_time(schedule.get_check_in_time(slot, 0) - view.time)
@@ -207,4 +213,23 @@ async def test_fleet_that_returns_to_a_reduced_plan_does_not_exceed_the_cohort(
     booked_counts = Counter(schedule.get_slot(reply.next_check_in) for reply in replies.values())
     assert max(booked_counts.values()) <= cohort_limit
     assert max(booked_counts) <= slot + 2 * DEVICE_COUNT / cohort_limit
+    await harness.context.metadata.close()
+
+
+async def test_device_that_joins_a_reduced_plan_keeps_the_interval_of_its_contacts(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(selection, "MAXIMUM_COHORT_SIZE", 1)
+    recipe = Recipe(shortest_round_seconds=600, maximum_daily_contacts=10_000)
+    settings = Settings(daily_bytes=10**9, cohort_size=1, recipe=recipe)
+    harness = await CoordinatorHarness.create(tmp_path, (128,) * DEVICE_COUNT, settings)
+    _, control = await reduce_plan(harness, 29)
+    assert control.plan.get_contact_slots(128) * control.plan.round_seconds > 4 * SECONDS_PER_HOUR
+
+    replies = [await device.check_in() for device in harness.devices]
+
+    assert max(reply.next_check_in - reply.time for reply in replies) < decision.ROLLBACK_SECONDS
+    postponed = [reply for reply in replies if reply.reason is Reason.NOT_SELECTED]
+    wait_seconds = max(reply.next_check_in - reply.time for reply in postponed)
+    assert wait_seconds <= SYNCHRONIZATION_SECONDS + control.plan.round_seconds
     await harness.context.metadata.close()

@@ -7,7 +7,7 @@ A plan that was reduced to a few participants schedules all of those at once, so
 
 import math
 
-from sparsefed.budget.planner import MAXIMUM_COHORT_SIZE
+from sparsefed.budget.planner import MAXIMUM_COHORT_SIZE, SYNCHRONIZATION_SECONDS
 from sparsefed.coordinator.devices.records import DeviceRecord
 from sparsefed.coordinator.gateway import privacy
 from sparsefed.coordinator.gateway.decision import ROLLBACK_SECONDS, RequestContext
@@ -196,7 +196,10 @@ def advance_due_time(
         earliest_time = max(earliest_time, record.progress.due_time)
     earliest_slot = max(current_slot + 1, schedule.get_first_slot_from(earliest_time))
     # A group whose turn is later than this gets a download first, and so learns of a rollback.
-    slot_limit = math.ceil(ROLLBACK_SECONDS / 2 / schedule.plan.round_seconds)
+    # Its contact follows the skipped slots by up to a period.
+    spare_seconds = SYNCHRONIZATION_SECONDS - schedule.get_period_seconds(record.enrollment.tier)
+    limit_seconds = min(ROLLBACK_SECONDS / 2, spare_seconds)
+    slot_limit = max(math.ceil(limit_seconds / schedule.plan.round_seconds), 1)
     is_postponed, skipped_count = divmod(_count_skipped_slots(context, record), slot_limit)
     earliest_slot = max(earliest_slot, current_slot + 1 + skipped_count)
     gap_end = schedule.get_slot_start(current_slot) + gap_seconds
