@@ -15,7 +15,7 @@ from sparsefed.device.transport import select_ssl_context
 from sparsefed.network.listening import create_server_socket
 from sparsefed.protocol.messages import Action
 from tests.coordinator.test_device_listener import read_action, unstarted_server  # noqa: F401
-from tests.support.polling import select_readable
+from tests.support.polling import TIMEOUT_SECONDS, select_readable
 
 pytestmark = pytest.mark.integration
 
@@ -169,3 +169,23 @@ async def test_admitted_share_settles_at_twice_the_capacity_and_ends_with_the_ov
     assert run_intervals(4, 400, capacity=0) == 400  # The queue absorbs a short stall.
     assert run_intervals(6, 25_000) == pytest.approx(500, rel=0.01)
     assert run_intervals(7, 200) == 200
+
+
+async def test_filter_that_a_paused_gateway_attaches_after_the_overload_is_detached(monkeypatch):
+    queue, state, detached = ConnectionQueue(), [0.0] * 3, asyncio.Event()
+
+    def attach_late(*_):
+        """Meanwhile, the queue has drained, and another gateway has detached the filter."""
+        queue.deferrable.clear()
+        state[:2] = 0.0, 0.0
+
+    monkeypatch.setattr(shedding, "time", SimpleNamespace(monotonic=count(1.0).__next__))
+    monkeypatch.setattr(shedding, "_INTERVAL_SECONDS", 0.001)
+    monkeypatch.setattr(hello_filter, "attach_filter", attach_late)
+    monkeypatch.setattr(hello_filter, "detach_filter", lambda _: detached.set())
+    queue.deferrable.extend(range(10_000))
+    queue.deferrable.added_count = 10_000
+
+    shedding.Shedder(None, queue, state)._handle_timer()
+
+    await asyncio.wait_for(detached.wait(), TIMEOUT_SECONDS)

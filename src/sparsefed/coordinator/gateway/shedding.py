@@ -36,11 +36,13 @@ class Shedder:
         self._server_socket, self._state = server_socket, state
         self._queues = queue.regular, queue.deferrable
         self._timer: asyncio.Handle | None = None
-        self._has_warned = False
+        self._has_warned = self._has_attached_filter = False
 
     def watch_queues(self) -> None:
         """Adjust the shares at intervals, for as long as a queue is long or a filter is in use."""
-        if self._timer is None and any(self._state[i] or self._is_queue_long(i) for i in (0, 1)):
+        is_shedding = any(self._state[i] or self._is_queue_long(i) for i in (0, 1))
+        # After a pause, this process may have attached a filter that `state` no longer shows.
+        if self._timer is None and (is_shedding or self._has_attached_filter):
             for entries in self._queues:
                 entries.added_count = entries.taken_count = 0
             loop = asyncio.get_running_loop()
@@ -68,9 +70,12 @@ class Shedder:
         return min(max(factor * (1 - self._state[index]), _MINIMUM_ADMITTED_SHARE), 1.0)
 
     def _set_admitted_shares(self, regular_share: float, deferrable_share: float) -> None:
-        self._state[0], self._state[1] = 1 - regular_share, 1 - deferrable_share
-        if regular_share == deferrable_share == 1:
+        """If the process is killed at any point, `state` shows a filter that is still attached."""
+        self._has_attached_filter = min(regular_share, deferrable_share) < 1
+        if not self._has_attached_filter:
             hello_filter.detach_filter(self._server_socket)
+        self._state[0], self._state[1] = 1 - regular_share, 1 - deferrable_share
+        if not self._has_attached_filter:
             return
         try:
             hello_filter.attach_filter(self._server_socket, regular_share, deferrable_share)
