@@ -105,7 +105,12 @@ async def is_stall_detected(directory, monkeypatch, case, restart=None):
             download_path.write_bytes(bytes(index))
         return restart is None and case != "starting"
 
-    index = {"slightly_behind": 4990, "current": 5000}.get(case, 1000)
+    index = {
+        "slightly_behind": 4990,
+        "behind_duplicates": 4900,
+        "never_far_behind": 4900,
+        "current": 5000,
+    }.get(case, 1000)
     status = rpc_pb2.StatusResponse(leader=int(case != "without_a_leader"), raftIndex=index)
     status.header.revision = index
     monkeypatch.setattr(catch_up, "read_last_requests", lambda *_: {status.raftIndex: {}})
@@ -116,7 +121,12 @@ async def is_stall_detected(directory, monkeypatch, case, restart=None):
         client.read.side_effect = MetadataUnavailableError
     watch = catch_up.CatchUpWatch(local_client, client, directory)
     with pytest.raises((LastPollError, catch_up.StalledCatchUpError)) as error:
-        await watch.run(restart, has_voted, lambda: case != "recently_checked")
+        await watch.run(
+            restart,
+            has_voted,
+            lambda: case != "recently_checked",
+            lambda: 4900 if case == "never_far_behind" else 500,
+        )
     return error.type is catch_up.StalledCatchUpError
 
 
@@ -128,11 +138,15 @@ async def is_stall_detected(directory, monkeypatch, case, restart=None):
         "recently_checked",
         "slightly_behind",
         "starting",
+        "behind_duplicates",
+        "never_far_behind",
         "without_a_leader",
     ],
 )
 async def test_only_a_voter_without_progress_is_restarted(tmp_path, monkeypatch, case):
-    assert await is_stall_detected(tmp_path, monkeypatch, case) == (case == "stalled")
+    assert await is_stall_detected(tmp_path, monkeypatch, case) == (
+        case in ("stalled", "behind_duplicates")
+    )
 
 
 @pytest.mark.parametrize(

@@ -26,6 +26,8 @@ _STALL_TIMEOUT_SECONDS = 1.0
 _RESTARTED_STALL_TIMEOUT_SECONDS = 0.1
 _FIRST_MESSAGE_TIMEOUT_SECONDS = 1.5
 _MINIMUM_LAG_COUNT = 500
+# A member that has received all that it had missed can still wait behind the duplicates.
+_MINIMUM_REMAINING_REVISIONS = 50
 # Each duplicate has the entries that have just arrived. With fewer, waiting is faster.
 _MINIMUM_RECEIVED_ENTRY_COUNT = 150
 # More than etcd's log needs. It ends the restarts if the others write as fast as these advance.
@@ -68,6 +70,7 @@ class CatchUpWatch:
         restart: StallRestart | None,
         has_voted: Callable[[], bool],
         is_check_overdue: Callable[[], bool],
+        get_checked_revision: Callable[[], int],
     ) -> NoReturn:
         """Raise StalledCatchUpError. A member that passes its checks gets no request."""
         if restart and restart.restart_count < _MAXIMUM_RESTART_COUNT:
@@ -77,7 +80,8 @@ class CatchUpWatch:
         while True:
             await asyncio.sleep(_HEALTHY_POLL_SECONDS)
             await self._watch_progress(
-                self._fetch_status_progress, lambda: has_voted() and is_check_overdue()
+                lambda: self._fetch_status_progress(get_checked_revision()),
+                lambda: has_voted() and is_check_overdue(),
             )
 
     async def _watch_progress(
@@ -98,11 +102,12 @@ class CatchUpWatch:
                 raise StalledCatchUpError
             await asyncio.sleep(_POLL_SECONDS)
 
-    async def _fetch_status_progress(self) -> _Progress | None:
-        """Return None unless the member has a leader, and is far behind a quorum."""
+    async def _fetch_status_progress(self, checked_revision: int) -> _Progress | None:
+        """Return None unless the member has a leader, was far behind a quorum, and still lags."""
         status = await self._local_client.read("Status", rpc_pb2.StatusRequest())
         revision = (await self._client.read("Range", PROBE_REQUEST)).header.revision
-        if not status.leader or revision - status.header.revision < _MINIMUM_LAG_COUNT:
+        is_lagging = revision - status.header.revision >= _MINIMUM_REMAINING_REVISIONS
+        if not (status.leader and is_lagging and revision - checked_revision >= _MINIMUM_LAG_COUNT):
             return None
         return _Progress(_STALL_TIMEOUT_SECONDS, status.raftIndex, status.header.revision)
 

@@ -121,7 +121,10 @@ class MemberMonitor:
                     self._witnesses.watch_start_damage(),
                     compact_history(self._local_client, self._node.is_quorum_slow),
                     CatchUpWatch(self._local_client, self._client, self._node.etcd_directory).run(
-                        self._stall_restart, lambda: self.has_voted, self._is_check_overdue
+                        self._stall_restart,
+                        lambda: self.has_voted,
+                        self._is_check_overdue,
+                        lambda: self._revision,
                     ),
                 )
                 background_tasks = [tasks.create_task(job) for job in jobs]
