@@ -22,3 +22,20 @@ product.
 
 With the choice of turns, the default options gave a cohort of 4,998 against the quorum of 5,000. At `a9742bf7`, three runs therefore reported 1,407 to 1,477 updates/s
 with `verified` false. A smaller model reproduced it: the round had no version. `b9975672` widened the margin, and [the verified round](../docs/performance.md#comparison) is slower.
+
+## Against `e6d7c404` and Flower
+
+Three alternating runs on an idle 32-core VM, in their order. The benchmark of `430dae24` drove both commits' nodes, with `--node-python`, so [both have its margin](bugs/unverified-round-benchmark.md).
+All updates are replayed, all runs were verified, and Flower's checksums matched.
+
+| | `e6d7c404` | `430dae24` | Flower 1.42 |
+|---|---|---|---|
+| A round of 5,000, updates/s | 1,218, 1,275, 1,283 | 1,173, 1,181, 1,335 | 274, 284, 274 |
+| Its CPU seconds | 28.9, 28.4, 27.7 | 29.3, 26.4, 26.9 | 18.2, 17.6, 18.2 |
+| The controllers' part | 4.2, 4.1, 4.1 | 4.0, 3.3, 3.4 | |
+| From its last verdict to the version, s | 1.04, 1.09, 1.04 | 1.10, 0.64, 0.93 | |
+| A contact of `bench fleet` with training, CPU ms | 3.07, 2.46, 2.91 | 2.84, 2.78, 2.93 | |
+| Without training | 2.64, 2.38, 2.89 | 2.60, 2.73, 2.69 | |
+
+The median throughput is 7% lower, although the best run is the fastest of all. The time until the last verdict grew from 2.8 to 3.1 s to 2.8 to 3.6 s, and its cause was not sought.
+A contact's cost is equal within the noise. The two runs of `bench fleet` had 6 cores each, and ran beside each other and beside a benchmark of the step.

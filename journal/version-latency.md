@@ -54,6 +54,20 @@ Of a dense factor's 0.30 ms, 0.19 are the rotations, each of which waits for the
 The kernel takes 2 s to compile, at each node's start, so only models with at least 2^20 factor elements use it. It falls back to LAPACK if it does not converge.
 An eigenvalue's error is about a millionth of the largest one: 7e-6 of the mean for these factors, and 1.3e-4 for a block without any update, beside the floor of 1e-4.
 
+## The step's time
+
+`experiments/cluster/step_threads.py` on 8 cores of the 32-core VM, beside two runs of `bench fleet` on others. Milliseconds of the step and the moves: medians of three alternating runs, with the worst.
+
+| | Threads | Inner shell | Its CPU | All shells | Their CPU |
+|---|---|---|---|---|---|
+| `e6d7c404` | 1 | 539 (657) | 539 | 548 (581) | 650 |
+| | 4 | 382 (405) | 733 | 444 (497) | 974 |
+| The groups of blocks alone, with LAPACK | 4 | 262 (272) | 600 | 277 (292) | 710 |
+| With the kernel, `430dae24` | 1 | 314 (368) | 314 | 360 (362) | 452 |
+| | 2 | 230 (245) | 341 | 302 (309) | 561 |
+| | **4**, as in a node | **189** (218) | **361** | **268** (286) | **575** |
+| | 6; 8 | 201; 225 | 391; 418 | 306; 317 | 600; 574 |
+
 ## The result is the same
 
 The factors and the moments are bit-identical. The step is the same function, with other rounding. In 21 versions of real training at real size, the old and the new step from one state differed
@@ -78,3 +92,16 @@ Each further batch costs a pass over the trained shells, at most once a poll.
 
 - **Passes over only the candidates** of the moves, with identical results: 10 ms less with trained updates of 80 devices, but 10 to 24 ms more with the noise of a large cohort.
 - **A symmetric product for the metric** was no faster.
+- **`ndarray.mT`** for the transposes stopped a node under NumPy 1.26, which another model found before any CI run.
+
+## What stands in the way
+
+In one run of the main job at `7e68e650`, with proxies for larger segments, a version of the inner shell took 0.23 to 0.5 s from its seal to the end of its moves, and one of all shells mostly 0.7 to 1.1 s.
+**The roofline of 0.1 s is missed.**
+
+- **The step does not scale beyond four threads.** From the table, about 150 ms are serial: mostly the eight passes of the moves, each of which scans shell 0, and the elementwise work. Kernels for all of it
+  would repeat the optimizer's logic, because small models cannot wait for a compilation.
+- **Versions of all shells** take about 0.5 s longer in that job, but their step only 0.08 s longer here. The rest is not explained. The suspects are the last segments, and the GIL, which the event loop needs for 576 shards.
+- **A scan of 40,000 devices takes 0.5 CPU seconds here, and about 1.4 s there.** It follows the first version and then every 16th, and only a simulated clock waits for it. The first version had two, and now
+  has one; that gain was not measured. The compiled scan would not repay its compilation within the job's hour.
+- **A checkpoint** sends 140 MB to each of two replicas every 16 versions. It is off this path, but shares the leader's link with the downloads. A longer interval was not tried.
