@@ -528,3 +528,48 @@ def test_export_with_a_gap_of_days_repeats_no_row(tmp_path):
     rows = [*list(device.loads.items())[:50], (device.time + INTERVAL, 20)]
     replace_file(device, rows)
     assert device.poll() == [device.time + INTERVAL]
+
+
+def add_averaged_lines(device, line_count, seconds):
+    """No line is dated on the grid, or equals the mean of its row."""
+    for index in range(line_count):
+        device.time += seconds
+        append_text(device, f"{device.time + 1 + index % 3},{20 + (device.time % 997) / 64}\n")
+    device.uptime += line_count * seconds
+    return device.poll()
+
+
+@pytest.mark.parametrize("seconds", [60, INTERVAL])
+@pytest.mark.parametrize("lost_count", [3, 1_500])
+@pytest.mark.parametrize("is_appended_first", [False, True])
+def test_averaged_file_that_lost_its_end_repeats_no_row(
+    tmp_path, seconds, lost_count, is_appended_first
+):
+    device = AccessPoint(tmp_path, row_count=0, interval_seconds=INTERVAL)
+    add_averaged_lines(device, 1_600, seconds)
+    newest_time = device.host.source.row_source.log.list_times()[-1]
+    device.host.save_state()
+    device.path.write_text("".join(device.path.read_text().splitlines(True)[:-lost_count]))
+    device.time, device.uptime = device.time + INTERVAL, 0
+    if is_appended_first:
+        append_text(device, f"{device.time},20\n")
+    origins = device.start_agent()
+    for _ in range(2):
+        origins += add_averaged_lines(device, 1, INTERVAL)
+    assert min(origins) >= newest_time
+    assert len([time for time in origins if time > newest_time]) == 2 + is_appended_first
+
+
+@pytest.mark.parametrize("options", [{}, {"interval_seconds": INTERVAL}])
+def test_copies_of_a_logger_whose_clock_is_reset_add_each_line_once(tmp_path, options):
+    device = AccessPoint(tmp_path, row_count=0, **options)
+    add_averaged_lines(device, 100, 60 if options else INTERVAL)
+    times = [FIRMWARE_TIME + INTERVAL * row for row in range(4)] + [device.time + 5 * INTERVAL]
+    text, origins = device.path.read_text(), []
+    for time in times:
+        text += f"{time},50\n"
+        (path := device.path.with_suffix(".new")).write_text(text)
+        path.rename(device.path)
+        device.time, device.uptime = device.time + INTERVAL, device.uptime + INTERVAL
+        origins += device.poll()
+    np.testing.assert_allclose(origins, times, rtol=0, atol=INTERVAL / 2)

@@ -31,6 +31,7 @@ from sparsefed.samples.load_clock import has_real_pace
 from sparsefed.samples.row_log import Doubles, RowLog, estimate_interval
 from sparsefed.samples.row_source import RowSource
 from sparsefed.samples.sample import DEFAULT_INTERVAL_SECONDS
+from sparsefed.samples.stored_lines import count_stored_lines
 from sparsefed.telemetry import chronology, time_grid
 from sparsefed.telemetry.faults import FileFault
 from sparsefed.telemetry.importer import import_rows
@@ -220,7 +221,7 @@ class CsvRows(RowSource):
         if state.is_export or is_reversed:
             known_time, self.has_rows = self._find_known_time(), True
             state.is_export = is_reversed or bool(rows["time"][-1] < known_time)
-            rows = rows[rows["time"] > known_time]
+            rows = self._select_later_lines(rows, known_time)
             rows = rows[~self._find_stored_future_rows(rows["time"], known_time)]
             rows = rows[np.argsort(rows["time"], kind="stable")]
         if len(rows):
@@ -248,10 +249,16 @@ class CsvRows(RowSource):
         if rows is None or (len(rows) > 2 and chronology.is_newest_first(rows["time"])):
             return None
         rows = self._prepare_rows(rows, newest_time)
-        start = len(rows)
-        while start and not self._has_copy(rows[start - 1 : start]):
-            start -= 1
+        start = count_stored_lines(self.log, rows, self._options.interval_seconds or 0, newest_time)
         return rows[start:] if start < len(rows) else None
+
+    def _select_later_lines(self, rows: Rows, known_time: float) -> Rows:
+        """Omit those that were stored before a backward step of the clock, which the file shows."""
+        indices = np.flatnonzero(rows["time"] > known_time)
+        newest_index = np.flatnonzero(rows["time"] == known_time).max(initial=0)
+        earlier_rows = rows[indices[indices < newest_index]]
+        grid_seconds = self._options.interval_seconds or 0
+        return rows[indices[count_stored_lines(self.log, earlier_rows, grid_seconds, math.inf) :]]
 
     def _is_appended(self, rows: Rows) -> bool:
         """Return whether a logger with an earlier clock, and not a rewrite, has written `rows`."""
