@@ -54,6 +54,7 @@ the matching entry, under "Rules and constants in 0.4.0". [`bugs/`](bugs) has on
 - [The sparse codec](sparse-codec.md)
 - [Memory and flash on the device](device-memory-and-flash.md)
 - [Flash writes](flash-writes.md)
+- [The agent's CPU time for a contact at real size](update-cost.md)
 - [Running the agent on other platforms](other-platforms.md)
 
 ## The coordinator
@@ -78,6 +79,7 @@ the matching entry, under "Rules and constants in 0.4.0". [`bugs/`](bugs) has on
 - [Takeovers, wasted uploads and slow disks at full load](takeover.md)
 - [The standby and the lease](standby.md)
 - [Overload](overload.md)
+- [Downloads on saturated links](download-queue.md)
 - [Limits on slow and idle connections](connection-limits.md)
 
 ## Storage and nodes
@@ -93,6 +95,7 @@ the matching entry, under "Rules and constants in 0.4.0". [`bugs/`](bugs) has on
 - [Routing around a failed etcd member](metadata-failover.md)
 - [etcd's versions and its quota](etcd-versions.md)
 - [Slow and silent nodes](slow-nodes.md)
+- [A node's return](node-return.md)
 
 ## Speed
 
@@ -102,10 +105,12 @@ the matching entry, under "Rules and constants in 0.4.0". [`bugs/`](bugs) has on
 - [A gateway that handles requests in batches](batch-gateway.md)
 - [What remains in the cost of a contact](contact-cost.md)
 - [Differences in a burst of check-ins](check-in-burst.md)
+- [The round trips of a request](request-round-trips.md)
 - [The merge kernel](merge-kernel.md)
 - [Partial sums](partial-sums.md)
 - [The cost of a full round](round-cost.md)
 - [The cost of a version](version-cost.md)
+- [From a round's end to the next round](version-latency.md)
 - [The cost of an idle cluster](idle-cost.md)
 - [A million devices on three nodes](million-devices.md)
 - [Runs on separate machines](separate-machines.md)
@@ -113,6 +118,7 @@ the matching entry, under "Rules and constants in 0.4.0". [`bugs/`](bugs) has on
 - [The round benchmark](round-benchmark.md)
 - [What the fixes of 0.3.1 cost in speed](cost-of-fixes.md)
 - [Simulator: threads, greenlets, stages and shards](simulator-speed.md)
+- [The simulator at real size](simulator-real-size.md)
 - [Where the time of the main job goes](time-profile.md)
 
 ## Operation
@@ -142,6 +148,7 @@ the matching entry, under "Rules and constants in 0.4.0". [`bugs/`](bugs) has on
 - [Campaigns and bit flips during the fixes for 0.3.1](fault-runs-0.3.1.md)
 - [Failures reported for other systems](reported-failures.md)
 - [Tests that had become looser or failed now and then](test-strictness.md)
+- [The cost of the test suite](suite-cost.md)
 - [Limits that have no fix](limits-without-a-fix.md)
 - [Leads on the device and its forecasts](leads-device.md)
 - [Leads on the operator's tools and on access](leads-operator.md)

@@ -10,7 +10,7 @@
 | The three nodes | 345 | 14 waiting for a gateway, and 33 between the windows for merges |
 
 So this run is bound by the CPU, and three quarters of an evaluation are matrix products near the peak of BLAS. The job with 40,000 devices has the same 256 evaluated devices on 18 times the cores,
-and is bound by [its nodes' links and its last shards](time-profile.md#for-041). All changes here help only the simulator. The agent's are in [contact-cost.md](contact-cost.md).
+and is bound by [its nodes' links and its last shards](time-profile.md#for-041). All changes here help only the simulator. The agent's are in [update-cost.md](update-cost.md).
 
 ## Changes
 

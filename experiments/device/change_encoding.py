@@ -1,4 +1,4 @@
-"""Compares the encodings of one chunk of a logged change. See journal/contact-cost.md.
+"""Compares the encodings of one chunk of a logged change. See journal/update-cost.md.
 
 python -m experiments.device.change_encoding [--agent-heap]
 

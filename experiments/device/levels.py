@@ -1,4 +1,4 @@
-"""A code for dense arrays of small unsigned integers. See journal/contact-cost.md.
+"""A code for dense arrays of small unsigned integers. See journal/update-cost.md.
 
 It was not adopted. `change_encoding.py` compares it with the others.
 

@@ -8,7 +8,7 @@ A wide update has a low threshold, and needs all of them.
 
 The selection equals that from the whole residual. Neither bounds nor cache are ever written, so
 the file alone conserves the mass, and the first update after a boot decodes every chunk.
-See journal/contact-cost.md.
+See journal/update-cost.md.
 """
 
 from collections.abc import Callable
