@@ -39,3 +39,5 @@ The other days used at most 0.963 of it, and those with a lower limit of 0.2 at 
 segment takes one retransmission timeout longer, at most 5 s.
 
 **Tests.** `test_meter_counts_the_copies_that_follow_a_confirmed_close`, whose two cases each failed 20 of 20 times before.
+A model that reviewed it made the second case fail by stalling the test's relay for 30 ms, which restored the order of the segments. They now share one time,
+and the case passes with stalls of 30 and 90 ms. It still fails without the fix.

@@ -35,11 +35,16 @@ class LateCopyRelay(device_link.LossyRelay):
 
     def __init__(self, descriptors):
         super().__init__(descriptors, 0.0, delay_seconds=0.1)
-        self._first_delays = iter([0.02])
+        self._first_delays, self._segment_time = iter([0.02]), None
 
     def _choose_release_time(self, source, frame):
         self._is_full_segment = len(frame) > FULL_SEGMENT_BYTES
-        return super()._choose_release_time(source, frame)
+        release_time = super()._choose_release_time(source, frame)
+        if not self._is_full_segment:
+            return release_time
+        # One time for all segments, so that a stall of this thread cannot restore their order.
+        self._segment_time = self._segment_time or release_time
+        return self._segment_time
 
     def _choose_copy_delays(self):
         return [next(self._first_delays, 0.0), 0.35] if self._is_full_segment else [0.0]
