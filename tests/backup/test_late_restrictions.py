@@ -14,8 +14,10 @@ from tests.backup.test_restrictions import (
     STRICT,
     STRICT_FIELDS,
     STRICT_OPTIONS,
+    create_backup,
     delete_node_pages,
     list_served_settings,
+    restore_backup,
     wait_for_node_directory,
 )
 from tests.credentials.test_revocations import list_valid_devices
@@ -108,3 +110,20 @@ def test_commands_since_the_restore_stay_in_force(cluster, path):
     wait_until(lambda: "b" not in list_valid_devices(cluster))
     assert list(list_valid_devices(cluster)) == ["a"]
     assert cluster.client.get_status().sites == {}
+
+
+def test_revocation_from_before_the_backup_spares_the_successor(cluster, path, monkeypatch):
+    restore_backup(cluster, path)  # From now on, a revocation also covers its ID in other backups.
+    cluster.read_output("revoke", "--device=a")
+    cluster.client.enroll_devices([("a", "Oslo", 128)], replace_revoked=True)
+    create_backup(cluster, path)
+    cluster.client.enroll_devices([("b", "Bern", 512)])  # This page is late in any case.
+    start_late_node = lose_pages(cluster)
+    call_after_request(monkeypatch, "/restore/begin", lambda: start_late_node(is_ready=False))
+
+    cluster.read_output("restore", path)
+    cluster.cluster.wait_until_ready()
+
+    (node,) = cluster.cluster.nodes.values()
+    wait_until(lambda: "late_restrictions_applied" in node.log_path.read_text())
+    assert sorted(list_valid_devices(cluster)) == ["a", "b"]

@@ -87,7 +87,8 @@ class RestoreRequest(msgspec.Struct, frozen=True):
     sites: bytes | None = None
     """The backup's value of `SITES_KEY`, whose budgets the settings must fit."""
     revocation_pages: tuple[bytes, ...] = ()
-    """In the last request: the revocations and placements that the cluster lacks."""
+    """In the first request: the backup's revocations that the cluster lacks. In the last: all
+    other revocations and placements that it lacks."""
     site_changes: dict[str, dict[str, Any]] = {}
     """Fields of `SiteSettings`, by site."""
     chunks: tuple[BlobPointer, ...] = ()

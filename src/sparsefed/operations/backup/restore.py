@@ -152,6 +152,10 @@ class Restorer:
                 )
             # Not earlier: after a complete restore, a pending replacement changes the model.
             await self._create_final_values(request)
+            # A node that starts from now on takes each revocation that the cluster lacks for one
+            # from after the backup, which can also apply to the successor of its unit.
+            for page in request.revocation_pages:
+                await self._metadata.transact(comparisons, create_page_puts(page))
             if await self._metadata.transact(
                 comparisons, puts, [*map(get_key_range, deleted_keys)]
             ):

@@ -136,7 +136,8 @@ def restore_backup(
     _check_release(client)
     revoked_ids, changes = set(revoked_ids), dict(setting_changes or {})
     keys = sorted(revoked_keys)
-    known_pages = [*directory_pages, *client.list_revocation_pages()]
+    initial_pages = client.list_revocation_pages()
+    known_pages = [*directory_pages, *initial_pages]
     revocations = [
         *decode_pages(known_pages),
         *itertools.starmap(Revocation.from_factory_key, keys),
@@ -162,8 +163,10 @@ def restore_backup(
     }
     recorded = SettingIndex(decode_settings([*known_pages, *index.revocation_pages]))
     saved = SettingIndex(decode_settings(index.revocation_pages)).find_entry(None, "daily_bytes")
+    missing_pages = sorted(set(index.revocation_pages).difference(initial_pages))
     request = replace(
         request,
+        revocation_pages=tuple(page for page in missing_pages if decode_pages([page])),
         site_changes=site_changes or {},
         added_models=added_models,
         recorded_settings=tuple(recorded.list_entries()),
@@ -172,7 +175,8 @@ def restore_backup(
     if not client.request_binary("POST", "/v1/restore/begin", request, bool):
         return RestoreResult(view, was_complete=True)
     # From now on, a node that starts has its pages applied by the cluster.
-    if not set(known_pages).issuperset(cluster_pages := client.list_revocation_pages()):
+    cluster_pages = client.list_revocation_pages()
+    if not {*known_pages, *request.revocation_pages}.issuperset(cluster_pages):
         arguments = simulated_clock, directory, report_repair, known_pages, keys, site_changes
         return restore_backup(client, path, revoked_ids, changes, *arguments)
     route, incarnations = f"/v1/restore/{request.restore_id}", dict[str, int]()
