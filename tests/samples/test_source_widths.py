@@ -249,6 +249,50 @@ def test_single_overloads_of_a_long_backlog_hold_their_lines(tmp_path):
     assert [line["width"] for line in device.list_lines()[3:]] == expected_widths
 
 
+@pytest.mark.parametrize(
+    "overload_period",
+    [
+        50,
+        pytest.param(
+            20,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a restart keeps 64 queued overloads"
+            ),
+        ),
+    ],
+)
+def test_restart_in_a_backlog_keeps_the_single_overloads_of_its_lines(tmp_path, overload_period):
+    device = AveragingDevice(tmp_path)
+    device.start_first_agent()
+    device.add_rows([LOW] * 3)
+    for index in range(3_000):
+        device.measure_load(LOW if index % overload_period else HIGH)
+    device.flush_buffer()
+    device.host.write_forecasts()
+    device.start_agent()
+    device.run_agent()
+    widths = [line["width"] for line in device.list_lines()[3:]]
+    assert len(widths) == 600
+    row_period = overload_period // device.sample_count
+    assert set(widths[::row_period] + widths[1::row_period]) == {"wide"}
+    assert set(widths[3::row_period]) == {"narrow"}
+
+
+def test_restart_in_a_backlog_continues_the_hold_of_a_single_overload(tmp_path):
+    device = AveragingDevice(tmp_path)
+    device.start_first_agent()
+    device.add_rows([LOW] * 3)
+    device.add_rows([LOW] * 200, is_polled=False)
+    device.host.write_forecasts()
+    device.sample_count = 100
+    for load in [HIGH] + [LOW] * 70:
+        device.measure_load(load)
+        device.flush_buffer()
+        device.host._read_ahead()
+    device.start_agent()
+    assert device.run_agent() == {"wide"}
+
+
 def test_backlog_beyond_the_history_loses_no_row(tmp_path, monkeypatch):
     monkeypatch.setattr(row_log, "HISTORY_ROW_COUNT", 100)
     monkeypatch.setattr(row_feed, "_MAXIMUM_PENDING_ROW_COUNT", 200)

@@ -42,7 +42,7 @@ from sparsefed.telemetry.measurements import format_timestamp
 _SHORT_BACKLOG_SECONDS = 5.0
 _MAXIMUM_BACKLOG_SECONDS = 600.0
 _MAXIMUM_REPLAYED_LOAD_COUNT = 1_024  # The forecasts before more loads are not for the present.
-_STORED_LOAD_COUNT = 64  # The rows stand for earlier ones.
+_STORED_LOAD_COUNT = 64  # And as many overloads. The rows stand for earlier ones.
 
 
 @dataclass(frozen=True, slots=True)
@@ -210,7 +210,8 @@ class WidthControl:
 
     def _store_decision(self, source: RowSource) -> None:
         if self._link_decision.state.load_time is not None:
-            loads = tuple(self._queue.loads[-_STORED_LOAD_COUNT:].ravel().tolist())
+            threshold = OVERLOAD_SHARE * self.policy.capacity
+            loads = self._queue.list_newest_loads(_STORED_LOAD_COUNT, threshold)
             stored = _StoredDecision(self._policy_checksum, self._decision.state, loads)
             if (state := encode_record(stored)) != source.decision_state:
                 source.store_decision_state(state)

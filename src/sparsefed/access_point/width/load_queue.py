@@ -28,6 +28,12 @@ class LoadQueue:
         is_kept[overloads[np.diff(groups, append=-1) != 0]] = True
         self.loads = np.concatenate([self.loads, loads[is_kept]])
 
+    def list_newest_loads(self, count: int, overload_threshold: float) -> tuple[float, ...]:
+        """Return the last `count` loads and `count` overloads before them, for the constructor."""
+        earlier = self.loads[:-count]
+        overloads = earlier[np.flatnonzero(earlier[:, 1] > overload_threshold)[-count:]]
+        return tuple(np.append(overloads, self.loads[-count:]).tolist())
+
     def pop_loads(self, end_time: float) -> Doubles:
         """Remove and return the loads before the first one after `end_time`."""
         count = int(np.append(self.loads[:, 0] > end_time, True).argmax())
