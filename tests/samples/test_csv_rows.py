@@ -573,3 +573,32 @@ def test_copies_of_a_logger_whose_clock_is_reset_add_each_line_once(tmp_path, op
         device.time, device.uptime = device.time + INTERVAL, device.uptime + INTERVAL
         origins += device.poll()
     np.testing.assert_allclose(origins, times, rtol=0, atol=INTERVAL / 2)
+
+
+@pytest.mark.parametrize(
+    "lost_count",
+    [
+        1,
+        pytest.param(
+            4,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the file shows no backward step"
+            ),
+        ),
+    ],
+)
+def test_copy_that_lost_the_newest_lines_of_a_reset_logger_repeats_no_row(device, lost_count):
+    rows = [*device.loads.items(), *((FIRMWARE_TIME + INTERVAL * row, 50) for row in range(4))]
+    append_text(device, format_rows(rows[-4:]))
+    device.poll()
+    replace_file(device, rows[:-lost_count])
+    assert device.poll() == []
+
+
+def test_unordered_export_loses_no_row(tmp_path):
+    device = AccessPoint(tmp_path, row_count=400)
+    rows = list(device.loads.items())
+    rows = [rows[(index + 1) * 157 % 400] for index in range(400)]
+    first, second = ((device.time + INTERVAL * row, 20) for row in (1, 2))
+    replace_file(device, [first, *rows, second])
+    assert device.poll() == [first[0], second[0]]

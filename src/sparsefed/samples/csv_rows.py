@@ -43,6 +43,7 @@ from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
 _CONFIRMING_LINE_COUNT = 12
 _CONTRADICTING_GAP_COUNT = 3
 _MAXIMUM_FIRST_FORECAST_COUNT = 288  # More rows in a device's first file are its past.
+_MAXIMUM_STEP_SHARE = 0.25  # Of a logger's lines. More backward steps show an export's own order.
 _STALLED_WRITE_SECONDS = 30.0
 _MAXIMUM_WRITE_DELAY_SECONDS = 1_200.0
 _LINE_FAULTS = (FileFault.UNREADABLE, FileFault.INVALID_ROWS, FileFault.WRONG_DATES)
@@ -246,7 +247,7 @@ class CsvRows(RowSource):
     def _read_logger_rows(self, newest_time: float) -> Rows | None:
         """Return the rows of the whole file after its last stored one, if there are any."""
         rows = self._lines.read_whole_file()
-        if rows is None or (len(rows) > 2 and chronology.is_newest_first(rows["time"])):
+        if rows is None or (np.diff(rows["time"]) < 0).sum() > _MAXIMUM_STEP_SHARE * len(rows):
             return None
         rows = self._prepare_rows(rows, newest_time)
         start = count_stored_lines(self.log, rows, self._options.interval_seconds or 0, newest_time)
@@ -255,7 +256,7 @@ class CsvRows(RowSource):
     def _select_later_lines(self, rows: Rows, known_time: float) -> Rows:
         """Omit those that were stored before a backward step of the clock, which the file shows."""
         indices = np.flatnonzero(rows["time"] > known_time)
-        newest_index = np.flatnonzero(rows["time"] == known_time).max(initial=0)
+        newest_index = np.flatnonzero(rows["time"] <= known_time).max(initial=0)
         earlier_rows = rows[indices[indices < newest_index]]
         grid_seconds = self._options.interval_seconds or 0
         return rows[indices[count_stored_lines(self.log, earlier_rows, grid_seconds, math.inf) :]]
