@@ -7,7 +7,7 @@
 **Causes.** Every batch of every process carried up to 4,096 log entries from two members. And etcd's leader sends a probed follower the same 1 MB for each heartbeat, ahead of the missing entries.
 
 **Fix.** Reads have 256 keys, batches carry none during a backlog, and one process replays. A member whose catch-up stalls restarts from its own disk after each megabyte, which drops the duplicates.
-Blob repair waits for both. [The design](../node-return.md) has the measurements, and the two fixes that failed.
+Blob repair waits for both. [The design](../node-return.md) has the measurements, and the two fixes that failed. It was ready within 15 s in 10 of 11 runs.
 
 **Cost.** On a slow link, a return kills etcd up to 12 times. The member keeps its vote, and cannot commit anything until it has caught up anyway. Missed blobs are repaired up to 10 s later.
 
