@@ -164,6 +164,74 @@ so their bytes alone take 80 s, during which most shards have nothing to compute
 
 The earlier tables' 75 hosts are the smallest cluster that has the agents' memory with some slack, and keep the tables comparable.
 
+### The profile
+
+Two runs at `7e68e650`, on one set of hosts, whose leader lost 10 to 14% of its time. The first took **280 s**, with py-spy on the nodes for 40 s. The second took **215 s**, with an HAProxy on each shard host, so that the
+tunnels carried large segments instead of the agents' 1,448 bytes. **That proxy suits only the test network, and no other run has it.** It cut a shard's wait for gateways from 67 to 29 s, and a check-in's p99 from 1.64 to 0.71 s.
+
+They showed that a quarter of the rounds train all shells, and take twice as long. The sections above overlook those. The last shards computed for two thirds of their time once the links were no limit, which led to
+[two training threads](simulator-real-size.md#threads). The GIL was also [the reason](version-latency.md#threads-waited-for-the-gil) why more threads had not sped up the server step.
+
+### The result
+
+**202 s against 333 s, which is 0.61 of the time, and 2.7 times the limit.** The aim of twice the limit is missed. Both commits ran in turn on a second set of hosts, starting with the later one. All runs use real training.
+
+| Three runs each | `e6d7c404` | `0e7faa53` |
+|---|---|---|
+| Time, s | 333, 294, 366 | **215, 202, 188** |
+| Its share of the run that followed | | 0.65, **0.69**, 0.51 |
+| Limit, s: a shard's mean CPU time and the merges | 110, 97, 122 | 79, 76, 71 |
+| Of that, the merges | 53, 39, 63 | 19, 17, 13 |
+| The stricter limit, s: only the training, and merges of 0.1 s | 22, 22, 23 | 20, 20, 20 |
+| From a seal to its publication, s: median | 0.93, 0.63, 1.36 and 0.80 (two nodes led) | 0.28, 0.25, 0.20 |
+| Check-in, s: median; slowest 1% | 0.46, 0.40, 0.45; 1.9, 1.7, 2.2 | 0.36, 0.37, 0.36; 1.5, 1.4, 1.3 |
+| Upload, s: median; slowest 1% | 0.20, 0.21, 0.18; 1.6, 1.5, 1.5 | 0.12, 0.12, 0.14; 1.1, 0.8, 0.8 |
+| Connection with TLS, s: median; slowest 1% | 0.03; 0.41, 0.41, 0.42 | 0.03; 0.18, 0.15, 0.12 |
+| Sent by the three nodes, GB | 27, 28, 29 | 21, 23, 22 |
+| Share of the worst node's time that its host took, % | 8, 2, 9 | 10, 1, 9 |
+| Times that a node declared itself slow | 1, 0, 4 | **1**, 0, 0 |
+| The third run's audit, and its gain | No violation or gap, 12.69% | No violation or gap, 12.66% |
+
+Neither limit has the evaluating processes. Only the third runs were audited. The first run of each, which for the later commit is the slowest:
+
+| Phase | Commit | Half, s | 90%, s | Last, s | Then, until the next step | Shards' time up to the 90% | Why the last was last |
+|---|---|---|---|---|---|---|---|
+| Credentials and telemetry | `e6d7c404` | 2 | 4 | 4 | | 11% computing, 89% waiting | A late start: the nodes answer 576 requests for credentials |
+| | `0e7faa53` | 3 | 6 | 7 | | 9% computing, 91% waiting | The same |
+| 54 rounds | `e6d7c404` | 151 | 188 | 237 | 59 s, mostly merging | 26% computing, 49% waiting for a gateway, 3% for the clock, 23% for other shards | 1.4 times the mean work: 45% computing, 52% gateways |
+| | `0e7faa53` | 90 | 114 | 163 | 28 s, of which 18 s merging | 31% computing, 39% gateways, 5% the clock, 24% others | 1.4 times the mean work: 54% computing, 40% gateways |
+| 4 rounds with an evaluation | `e6d7c404` | 11 | 13 | 16 | 4 s | 28% computing, 47% gateways, 26% the clock and others | 52% computing, 46% gateways |
+| | `0e7faa53` | 6 | 8 | 12 | 2 s | 32% computing, 43% gateways, 25% the clock and others | 60% computing, 38% gateways |
+| Output | `e6d7c404` | 6 | 10 | 17 | | 69% computing | 8 shards also record the versions |
+| | `0e7faa53` | 5 | 7 | 9 | | 80% computing | Computing |
+
+The nodes were idle for 53 to 73% in all runs, and waited about 1% for their disks. A shard of the later commit also computes for 11 s between its rounds, which counts as waiting above.
+
+The changes came together, and no run of this job separates them. Their own entries have each gain: [the downloads](download-queue.md), [the round trips](request-round-trips.md), [the merge](version-latency.md),
+[the agent](update-cost.md) and [the simulator](simulator-real-size.md). `883d6341` had already taken 0.76 of the earlier commit's time, on other hosts.
+
+**What stands in the way,** of the 116 s by which the third run exceeds its limit:
+
+- **The links: a shard waits 46 s for gateways.** Downloads are 70% of the bytes, and the wire protocol fixes them and their segments. Each node needs 1.3 to 1.5 s for a round's packets, and no shard can train before its download.
+- **The last shards: 64 s** from the median shard to the last, summed over the rounds. A device's state lives in its shard, and a third thread [loses to the GIL](simulator-real-size.md#threads).
+- **A shard's CPU time has not fallen:** 58 s in both commits. The threads and unused prefetches probably cost what the agent saves; they were not separated.
+- The start, the output and five scans of the fleet take about 18 s, in which nearly everything else waits.
+
+The first two overlap with the 11 s that a shard computes between its rounds.
+
+### 600 devices on 32 cores
+
+`sparsefed simulate scenarios/unscaled-fleet.toml --set fleet.device_count=600 --set fleet.site_count=20 --set days=0.04`, in three alternating runs with clean audits:
+
+| | `e6d7c404` | `ba0c2a90` |
+|---|---|---|
+| Time, s | 288, 238, 233 | 169, 162, 156 |
+| CPU seconds | 6,202, 5,292, 5,160 | 4,360, 4,138, 3,948 |
+| Gain, % | 14.2, 14.2, 13.9 | 14.2, 14.3, 14.2 |
+
+**The medians' ratio is 0.68, so the aim of two thirds is missed narrowly.** The host delayed the first run. The CPU time alone needs 129 s on these cores, and about half of it is
+[the evaluations](simulator-real-size.md), whose products are near the peak of BLAS. Untried: evaluating a device as soon as it has no contact left before the evaluation's time.
+
 ## Ten million devices
 
 The question for separate machines was whether three 4-core nodes serve 3,000 contacts/s over a real network. [A sharded load generator has since answered it](separate-machines.md#the-record-log-on-separate-machines). These attempts did not, because one 8-core
